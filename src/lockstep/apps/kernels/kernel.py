@@ -119,7 +119,7 @@ def load_all(*kernels: Kernel[..., Any]) -> None:
 
 def inlined(function: F, forceinline: bool = True) -> F:
     """A helper of kernels."""
-    compiled: F = numba.njit(_nrt=False, **_HELPER)(function)
+    compiled: F = numba.njit(_nrt=False, **_HELPER | {"forceinline": forceinline})(function)
     return compiled
 
 

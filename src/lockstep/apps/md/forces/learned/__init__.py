@@ -27,7 +27,7 @@ class Learned(Potential):
         costs = [each.cost for each in self._own] + ([rest.cost] if rest else [])
         self.cost = Cost(*map(sum, zip(*costs, strict=True)))
         types = len(self._own[0].cutoffs)
-        self.chunk_atoms = 128 * min(types, 2)  # Each type leaves a batch partly empty.
+        self.chunk_atoms = 64 if types == 1 else 256  # Each type leaves a batch partly empty.
 
     def terms(self, region: Region) -> list[Term]:
         own = self._own + self._grades * (region.tally and self.has_grades)

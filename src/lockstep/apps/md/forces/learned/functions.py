@@ -38,14 +38,14 @@ def _sin_cos(angle: Any) -> tuple[Any, Any]:
     return sine, cosine
 
 
-@called
+@inlined
 def _half_cosine(x: Any, end: float) -> tuple[Any, Any]:
     """It falls from 1 at 0 to 0 at the `end`. With its slope."""
     sine, cosine = _sin_cos(x * (math.pi / end))
     return 0.5 + 0.5 * cosine, sine * (-0.5 * math.pi / end)
 
 
-@called
+@inlined
 def switch(x: Any, end: Any, width: Any) -> tuple[Any, Any]:
     """A quintic that falls from 1 to 0 over the `width` before the `end`. With its slope."""
     per_width = 1 / simd.maximum(width, 1e-300)

@@ -181,7 +181,7 @@ def _batch(
     core, zero = int(element[layout.CORE]), simd.doubles(0.0)
     for at in range(span[layout.SUMS]):
         put(values, at, simd.doubles(at < layout.ONES))
-    _pass(0, codes, edges, ends, kept, size, values, blocks[3])
+    _pass(signed(0), codes, edges, ends, kept, size, values, blocks[3])
 
     repulsion, place, above, width = zero, zero, simd.doubles(math.inf), zero
     if is_close:
@@ -197,7 +197,7 @@ def _batch(
     energy = energy_of(values, falls, span, blocks, results, element, share * factor)
     if element[layout.INVARIANTS]:
         return energy
-    _pass(1, codes, edges, ends, kept, size, falls, blocks[3])
+    _pass(signed(1), codes, edges, ends, kept, size, falls, blocks[3])
 
     by_repulsion, by_nearest = weight + energy * slope, zero
     if core == functions.ZBL:
@@ -239,7 +239,7 @@ def add(
                 cutoff = bonds[kind, basis * types + other, layout.CUTOFF]
                 wanted[basis, other] = min(cutoff * cutoff, limits[kind, other, 0])
         while atom < atoms and span[layout.VALUES]:
-            filled = 0
+            filled = signed(0)
             simd.store_whole(table, 0, simd.doubles(far))
             while atom < atoms and filled < WIDTH:
                 entry, atom = signed(entries[atom]), atom + 1

@@ -114,7 +114,11 @@ def _apply(values: Reals, first: int, count: int, matrix: Reals, out: Reals, to:
 @inlined
 def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
     """One layer of neurons, whose inputs are the last values."""
-    inputs, neurons, hidden = span[layout.INPUTS], span[layout.NEURONS], span[layout.VALUES]
+    inputs, neurons, hidden = (
+        signed(span[layout.INPUTS]),
+        signed(span[layout.NEURONS]),
+        signed(span[layout.VALUES]),
+    )
     energy, first = simd.doubles(0.0), hidden - inputs
     for n in range(0, neurons, layout.TILE):
         _apply(values, first, inputs, weights[n * inputs :], values, hidden + n)
@@ -131,9 +135,11 @@ def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
 
 @inlined
 def _grade(values: Reals, spare: Reals, span: Indices, inverse: Reals) -> Any:
-    inputs, largest = span[layout.INPUTS], simd.doubles(0.0)
+    inputs, largest = signed(span[layout.INPUTS]), simd.doubles(0.0)
     for n in range(0, span[layout.NEURONS], layout.TILE):
-        _apply(values, span[layout.VALUES] - inputs, inputs, inverse[n * inputs :], spare, 0)
+        _apply(
+            values, span[layout.VALUES] - inputs, inputs, inverse[n * inputs :], spare, signed(0)
+        )
         for row in range(layout.TILE):
             largest = simd.maximum(largest, simd.absolute(get(spare, row)))
     return largest
