@@ -55,4 +55,5 @@ Picking the neighbours in two loops, so that no store waits for a comparison, ga
 | The goal | 10 | 5 | 5 | 5 | 2.5 | 1.5 |
 
 SW misses its goal. Seven tenths of its time are LAMMPS's messages and fixes, so a kernel that took no time would give 5.4.
+On one rank with as many atoms, a timestep took 237 µs: 158 in forces and 66 in fixes. So at 32 ranks about half of it is messages and waiting, which no kernel changes.
 MgO had steps that were too long, and was cut off. On 2 × 2 crowded cores it gave 2.1, once. ACE was not timed, since the wheel lacks it, and neither was AVX2.

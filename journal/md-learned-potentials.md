@@ -106,7 +106,7 @@ From `benchmarks.md.learned` on 2 × 16 threads of an EPYC, at 1,200 atoms each,
 The goals were 12 times, and 10 for NEP. grace-runtime was not run.
 
 I first took the factor of 3.5 over the kernels' times above for a loss in `md`. It is not: on that core, `md`'s whole timestep took 15.7 for Cu and 2.94 for C.
-Native code was no faster than Haswell's on the EPYC, so it probably has no wider multipliers, and two threads share them. Its flags were not recorded. Our kernels then slow down with the multipliers, and the peers' scalar code far less.
+Native code was no faster than Haswell's on the EPYC, so it probably has no wider multipliers, and two threads share them. It later proved to be a Zen 3, with AVX2. Our kernels then slow down with the multipliers, and the peers' scalar code far less.
 
 With AVX-512, on 2 × 1 cores of the crowded Emerald Rapids, two whole runs of each gave these multiples of the same peers. That is no figure for 32 cores, which wait more.
 
@@ -124,6 +124,8 @@ So in double precision, tuning cannot reach the goals for Cu and NEP on such a m
 | C | 2.94 | 2.72 | 2.72 | 2.81 | 2.88 |
 
 An idle core takes whole chunks, so large ones lengthen the waits. Chunks of one type would be both small and full.
+
+[A later entry](learned-kernel-on-avx2.md) has the roofline on that machine, and what was done about it.
 
 ## Scripts
 
