@@ -51,7 +51,7 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 @pytest.mark.parametrize("end", ["the worker dies", "the run stops"])
 def test_a_suspended_task_s_children_do_not_stay_frozen_after_its_end(tmp_path, end):
     path, children = tmp_path / "sim.py", tmp_path / "children"
-    options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship"}
+    options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship,no-move"}
     path.write_text(PROGRAM.format(folder=str(tmp_path), steps=1))
     lockstep.run(path, nodes=2, cores=1, **options).wait()
     path.write_text(PROGRAM.format(folder=str(tmp_path), steps=4))
