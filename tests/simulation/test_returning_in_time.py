@@ -232,3 +232,16 @@ def test_a_node_that_has_just_joined_a_gang_simulates_in_time_after_a_cut_of_a_s
     world.run_until(lambda: host.name in plan_of(world).crew)
     cut(world, host, 1)
     assert longest_wait_s(world) < RESUME_S
+
+
+def test_a_node_that_returns_in_a_first_step_waits_for_its_end_although_that_is_late():
+    """The others take a little longer than any step before, since they are fewer."""
+    world = World(0, [1] * 8, controllers=1)
+    program = GangProgram(8, 10_000, lambda side, *_: (5, 0.01)[side], 1, ranks_max=99)
+    world.submit(RUN, program, nodes_min=7)
+    world.run_until(lambda: world.audit.published[RUN] >= 3, limit_s=300, every_s=0.1)
+    host, saved = world.hosts[-1], world.audit.records[RUN].saved
+    world.spawn(faults.kill_node(world, 1, host))
+    world.clock.run_for(1)
+    world.run_until(lambda: host.name in plan_of(world).layouts[-1].nodes, limit_s=15)
+    assert world.audit.records[RUN].reach > saved

@@ -17,6 +17,7 @@ _PROBATION_S = 12.0
 _WAIT_S_MAX = 15.0  # A replay may follow.
 _WAIT_AND_TURNS_S_MAX = 21.0  # The rest is for the node's redial, the recovery and the analysis.
 _MOVE_STEPS = 6  # Until a move is decided, takes effect, and has brought a step.
+_LEEWAY = 1.5  # A first step has a launch, and mostly fewer nodes.
 _RESUME_S = 30.0
 _SLIPPING_S_MAX = 25.0  # Two steps, which is the gap before a result that slips behind a turn.
 _TRIES_MAX = 2  # Returns in a row without a whole step. More would keep the gang from any.
@@ -114,11 +115,12 @@ class Returns:
         return is_fresh
 
     def _next_saved_at(self) -> float:
-        """Once a first step outlasts the last such, nothing says how long its replay will go on."""
+        """Once a first step far outlasts the last such, nothing says how long its replay takes."""
         if self._has_saved:
             return max(self._now, self._saved_at + self._step_s)
-        expected_at = self._saved_at + max(self._step_s, self._first_step_s)
-        return expected_at if self._now < expected_at else math.inf
+        usual_s = max(self._step_s, self._first_step_s)
+        is_overdue = self._now - self._saved_at >= _LEEWAY * usual_s
+        return math.inf if is_overdue else max(self._now, self._saved_at + usual_s)
 
     def _spare_s(self, record: RunRecord) -> float:
         """For how long the nodes that are back can wait for their ranks."""
