@@ -6,6 +6,8 @@ from tests.gang.programs import gang, values
 
 pytest.importorskip("mpi4py")
 
+POLICY = "auto:no-move"  # On a crowded machine, `auto` may take a node for slow, and leave it out.
+
 # The first node's ranks compute until the analysis of the step before has written its files, and
 # that does so only during this step. So the run ends only if the two overlap.
 OVERLAPPING = """
@@ -33,7 +35,7 @@ def main(rank):
 
 
 def test_a_task_runs_on_the_core_of_a_rank_that_waits_in_mpi(cluster, tmp_path):
-    run = cluster.submit(gang(tmp_path, OVERLAPPING, ranks=4, steps=6))
+    run = cluster.submit(gang(tmp_path, OVERLAPPING, ranks=4, steps=6), policy=POLICY)
     assert values(run) == [[4 * step] * 4 for step in range(6)]
     assert run.status().record.totals.recoveries == 0
 
@@ -95,6 +97,6 @@ def main(rank):
 
 @pytest.mark.parametrize("how", ["sleep_for", "spin_for"])
 def test_a_rank_gets_the_lock_that_a_suspended_task_of_another_node_has(cluster, tmp_path, how):
-    run = cluster.submit(gang(tmp_path, f"{LOCKING}take = {how}", ranks=4, steps=6))
+    run = cluster.submit(gang(tmp_path, f"{LOCKING}take = {how}", ranks=4, steps=6), policy=POLICY)
     assert values(run) == [[4 * step] * 4 for step in range(6)]
     assert run.status().record.totals.recoveries == 0

@@ -48,6 +48,7 @@ def main(rank):
         %s
 """
 OPTIONS = {"ranks": 2, "mpi": False, "ranks_max": 99, "malleable": True}
+POLICY = "auto:no-move"  # On a crowded machine, `auto` may take a node for slow, and leave it out.
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +59,7 @@ def cluster(tmp_path_factory):
 
 def test_cores_that_the_analysis_has_done_with_join_the_step(cluster, tmp_path):
     code = BREATHING % "(HERE / 'left').touch() if step.number == 2 else None"
-    run = cluster.submit(gang(tmp_path, code, steps=5, **OPTIONS), nodes_min=2)
+    run = cluster.submit(gang(tmp_path, code, steps=5, **OPTIONS), nodes_min=2, policy=POLICY)
     steps, pids, counts = zip(*(each for each, _ in values(run)), strict=True)
     assert (steps, len({*pids}), {*counts}) == ((0, 1, 2, 3, 4), 1, {8})
     assert (tmp_path / "joined 2").exists()
@@ -67,7 +68,7 @@ def test_cores_that_the_analysis_has_done_with_join_the_step(cluster, tmp_path):
 
 def test_another_run_gets_its_share_within_a_step_and_gives_it_back(cluster, tmp_path):
     code = BREATHING.replace("step == 1", "False") % ""
-    run = cluster.submit(gang(tmp_path, code, steps=4, **OPTIONS), nodes_min=2)
+    run = cluster.submit(gang(tmp_path, code, steps=4, **OPTIONS), nodes_min=2, policy=POLICY)
     eventually(lambda: len([*tmp_path.glob("in 2 *")]) == 6)
     (folder := tmp_path / "other").mkdir()
     code = "def main(rank): [step.save('x', step.number) for step in rank.steps()]"
