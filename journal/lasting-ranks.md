@@ -17,7 +17,7 @@ Changes of cores are another matter: see [lending](lending-cores.md), [following
 | A connection | It stays if it was in use and whole at both ends. Each node publishes by how much its numbers have shifted, and a rank lists the peers whose lines are unfit. Both ends drop all bytes up to a marker, and begin a new TLS session under the new key. |
 
 Whatever is unusual gets new processes, on that node alone: a rank that is not out within 1 s of its own time, a fault during a launch, a failed step, memory in doubt, another number of ranks, a file in the working folder, or `ulimit -v`.
-An error in inherited processes gets a second try in new ones. MPI cannot lose a rank, so scripts launch again. So do translated scripts, whose observer keeps state of its own.
+An error in inherited processes gets a second try in new ones. MPI cannot lose a rank, so scripts launch again. Translated scripts last, since their observer keeps nothing in a rank, unless an earlier release's plan has their ranks run LAMMPS.
 
 ## Not built
 
@@ -37,15 +37,31 @@ On 8 × 4 quiet cores, in turn with a commit that lacks it (`python -m benchmark
 | The first step, beyond a usual one | 0.55, 0.48, 0.43 | 0.26, 0.34, 0.36 |
 
 **So it gains 0.15 s here.** It was built for hundreds of machines, where it has not been timed.
-With a fault every 12 s on 12 × 2 cores, `md` kept 0.70 of its speed in steps of 4.9 s, in one run of four faults (`benchmarks.gang.faults`). **That misses the goal of 0.8,** and we have not found out why the simulation keeps more.
+With a fault every 12 s on 12 × 2 cores, `md` kept 0.70 of its speed in steps of 4.9 s, in one run of four faults (`benchmarks.gang.faults`). **That misses the goal of 0.8:** see [below](#where-the-time-goes-under-faults).
 
 **On four nodes of one core it gains nothing that shows.** A death cost 4.3, 4.8 and 4.3 s with it, and 4.1, 4.9 and 2.5 s without, in turn on a busy machine. Of that, 2.3 s went to noticing it.
 Most runs also waited 1.6 s for a spare node to load `md`, and the one of 2.5 s did not. The first step took 0.2 to 1.1 s longer than the next either way, since so few ranks start in 0.1 s.
 
-In the simulation, 12 nodes with steps of 4.9 s had a fault every 12 s. These are shares of the calm speed, for two seeds.
+## Where the time goes under faults
 
-| A node is killed | One falls silent for 5 s | The leader is killed | Those and a killed worker, in turn |
-|---|---|---|---|
-| 0.94, 0.93 | 0.75, 0.66 | 1.0, 1.0 | 0.88, 0.94 |
+`benchmarks.gang.faults` now accounts for it. These are shares of the time, for its `sleepers` on 12 × 2 virtual cores, with eight faults. The machine was crowded, so launches took about 0.8 s.
 
-A silent node costs 2.5 s to notice and half a step, which is 5 s of every 12 whatever the ranks do.
+| Steps of 4.9 s | Before | With leeway for a first step |
+|---|---|---|
+| Work that a fault has undone | 0.14, 0.08, 0.12 | 0.10, 0.14, 0.19 |
+| Noticing the fault | 0.07, 0.07, 0.07 | 0.12, 0.07, 0.08 |
+| Work that a node's return has undone | 0.06, 0.05, 0.18 | 0.00, 0.00, 0.04 |
+| Recoveries | 0.01, 0.01, 0.01 | 0.02, 0.01, 0.01 |
+| Slower steps on fewer nodes | 0.05, 0.05, 0.02 | 0.04, 0.06, 0.06 |
+| The rest of each attempt's first step | 0.07, 0.08, 0.04 | 0.06, 0.07, 0.05 |
+| The rest of other steps | -0.03, -0.03, -0.02 | -0.03, -0.03, -0.02 |
+| **The speed that is kept** | 0.64, 0.69, 0.59 | 0.70, 0.68, 0.59 |
+
+**The largest part is the unsaved step, and 0.70 is about all that steps of 4.9 s allow.** Three of four faults undo a step, so a round of 48 s has stretches of 12, 9.6 and 24 s, once the silence is noticed.
+Those hold 2, 1 and 4 whole steps, which is 0.71 even if recoveries were free. Steps of 3 s allow 13 in a round, or 0.81. They kept 0.75 and 0.66 here, and 0.65 before.
+More would take a state within the step, which [is not built](gang-health.md#what-a-cheaper-restart-could-gain).
+
+**Mended: a return undid a step that was nearly done.** Once an attempt's first step outlasted the last such, the leader took it for a long replay, and recovered at once for the node's sake. But a first step has a launch and mostly fewer nodes.
+It now gets half as long again, within the time that P5 leaves. The time that this frees mostly went into the next fault's unsaved step, so the total gained nothing that three runs can show.
+
+**A wrong lead.** The simulation seemed to keep 0.88 and 0.94, which is more than whole steps allow. When we repeated that, its calm steps took 7.3 s in place of 4.9, since [a core idled](following-the-grants.md#a-guest-on-the-first-core).

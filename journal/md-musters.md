@@ -18,4 +18,4 @@ One more vote, between "the lists expire" and "they have broken", halts all doma
 
 - **A crew that changes by itself,** without the other domains. Stripes pass between equal seats, so partners must learn of it anyway. And a node with fewer cores needs fewer atoms, or all others wait for it.
 - **Ending the timesteps early, as a pause does.** Two half kicks round otherwise than a whole one, so the bytes would depend on the cores.
-- **Joining under an `Observer`.** A worker there keeps its atoms of the last pause, in case of a blow-up, and the script's own state. Translated scripts therefore still take turns.
+- **Joining under an `Observer`.** A worker there keeps its atoms of the last pause, in case of a blow-up, and the script's own state. Translated scripts therefore still take turns, although their ranks [last](lasting-ranks.md).

@@ -41,6 +41,8 @@ class Observer(ABC):
     """The values for each atom that it can save for the analysis."""
     counts_dense = False
     """Whether its pieces have the block `dense`."""
+    lasts = True
+    """Whether it keeps nothing in a rank's process, so that the ranks may outlast a fault."""
     recalls: Collection[str] = ()
     """The notes that it reads from the piece of the step before."""
 

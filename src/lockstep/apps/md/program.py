@@ -168,7 +168,7 @@ def assemble(
             steady=observer is None,
             keeps_files=False,
             malleable=observer is None,
-            lasting=observer is None,
+            lasting=observer is None or observer.lasts,
         ),
         analyse=analyse,
         check_steering=analysis.steered if analyses else None,

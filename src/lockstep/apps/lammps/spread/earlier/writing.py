@@ -26,6 +26,7 @@ from lockstep.apps.md.timestep.peers import Peers
 
 class HandingOver(Writer):
     recalls = (rebuilds.HELD,)
+    lasts = False  # Its ranks run LAMMPS.
 
     def __init__(
         self, plan: Plan, timesteps_per_step: int, written: Callable[[], list[Piece]]
