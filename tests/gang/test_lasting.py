@@ -76,7 +76,8 @@ def submit(local, folder, falter, steps=5, floods=True, **limits):
     path = gang(folder, SUMMING % (floods, falter), PARTITIONS, steps, **OPTIONS)
     cluster = lockstep.Cluster(Leader(local.access))
     eventually(lambda: len(cluster.status().nodes) == 3)
-    return cluster.submit(path, **limits)
+    # With moves, a node that seems slow on a crowded machine would lose its ranks.
+    return cluster.submit(path, policy="auto:no-move", **limits)
 
 
 def stuck_rank(folder):

@@ -54,7 +54,10 @@ def test_ranks_that_outlast_a_death_give_the_same_bytes(tmp_path, kind):
     expected = [*lockstep.run_inline(run_file(tmp_path, **keys))]
     (path := tmp_path / "dying.py").write_text(DYING.format(folder=str(tmp_path), keys=keys))
     with LocalCluster(tmp_path / "cluster", 3, 2, virtual=True) as local:
-        run = lockstep.Cluster(Leader(local.access)).submit(path, nodes_min=3)
+        # With moves, a node that seems slow on a crowded machine would lose its ranks.
+        run = lockstep.Cluster(Leader(local.access)).submit(
+            path, nodes_min=3, policy="auto:no-move"
+        )
         assert [*run.results()] == expected
         assert run.status().record.totals.recoveries == len([*tmp_path.glob("died *")]) > 0
     launches = [each.read_text().split() for each in tmp_path.glob("rank *")]
