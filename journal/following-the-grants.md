@@ -57,3 +57,8 @@ So in a model without overheads, following the grants gains only where tasks are
 
 *Rejected:* a call in which a rank sleeps in mid-step. It would need a core again only to end the step.
 *Rejected:* waking only the ranks that have a core. A program with two crews on a node needs the first of each, so ranks that sit out still pass through the step, and leave the baton's ring by themselves.
+
+## Swapping cores
+
+A guest's core was recalled first, and the idle one was offered only once it was vacated. On 2 × 16 cores, `md` so went from 9 cores a node to 1, and then to 16. With 30,000 atoms a core, the cut for one core took 0.3 s.
+Now the offer goes out with the recall. In one such run the crews went from 9 to 6 and 7. In the simulation, the ranks no longer dip below their share, and steps take as long as before, since a move is free there.
