@@ -357,6 +357,23 @@ def test_hybrids_agree_with_lammps(tmp_path, monkeypatch, reference, style):
     assert_agree(tmp_path, keys, has_stresses="mlip" not in style)
 
 
+@pytest.mark.parametrize("kind", ["pace", "pace/extrapolation", "mlip", "nep"])
+def test_a_factor_scales_the_forces_of_every_kind(tmp_path, kind):
+    keys = {
+        "pace": lambda: pace(tmp_path, ace(NAMES)),
+        "pace/extrapolation": lambda: graded(tmp_path),
+        "mlip": lambda: mlip(tmp_path, 3, 3),
+        "nep": lambda: nep(tmp_path),
+    }[kind]() | {"dt": INSTANT, "timesteps_per_step": 1}
+    [plain] = run(tmp_path, **keys)
+    keys["pair_style"] = f"hybrid/scaled -0.3 {keys['pair_style']}"
+    keys["pair_coeff"] = keys["pair_coeff"].replace("* *", f"* * {kind}")
+    [scaled] = run(tmp_path, **keys)
+    assert error(scaled.velocities, -0.3 * plain.velocities) < 1e-9
+    assert error(scaled.energies, -0.3 * plain.energies) < 1e-9
+    assert scaled.pressure == pytest.approx(-0.3 * plain.pressure, rel=1e-9)
+
+
 @pytest.mark.parametrize(
     ("style", "line", "reason"),
     [

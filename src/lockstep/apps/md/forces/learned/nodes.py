@@ -112,7 +112,7 @@ def _apply(values: Reals, first: int, count: int, matrix: Reals, out: Reals, to:
 
 
 @inlined
-def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
+def _network(values: Reals, falls: Reals, span: Indices, weights: Reals, share: Any) -> Any:
     """One layer of neurons, whose inputs are the last values."""
     inputs, neurons, hidden = (
         signed(span[layout.INPUTS]),
@@ -127,7 +127,7 @@ def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
         bias, weight = weights[unsigned(2 * n)], weights[unsigned(2 * n + 1)]
         tanh = 1 - 2 / (lanes.exp(2 * (get(values, hidden + n) - bias)) + 1)
         energy = simd.fma(tanh, weight, energy)
-        put(values, hidden + n, simd.fma(tanh * weight, tanh, -weight))
+        put(values, hidden + n, simd.fma(tanh * weight, tanh, -weight) * share)
     for n in range(0, inputs, layout.TILE):
         _apply(values, hidden, neurons, weights[(2 + n) * neurons :], falls, first + n)
     return energy
@@ -157,7 +157,7 @@ def energy_of(
     _add_up(values, signed(span[layout.FORWARD]), signed(span[layout.BACKWARD]), blocks, signed(0))
     invariants, end = int(element[layout.INVARIANTS]), signed(span[layout.VALUES])
     if span[layout.NEURONS] and not invariants:
-        energy = _network(values, falls, span, weights[span[layout.NETWORK] :])
+        energy = _network(values, falls, span, weights[span[layout.NETWORK] :], share)
     for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
         one, other = _two_densities(values, span, results, coefficients[pair])
         one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
