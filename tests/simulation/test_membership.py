@@ -4,6 +4,7 @@ from lockstep.controller.core.api.requests import User
 from lockstep.protocol import client
 from lockstep.protocol.record import RunSpec
 from tests.simulation import faults
+from tests.simulation.stories import Story
 from tests.simulation.world import World
 
 
@@ -46,3 +47,15 @@ def test_a_run_has_keepers_although_every_node_is_evicted_in_the_turn_of_its_sub
     shell.settle()
     world.clock.run_for(1)
     assert len(world.audit.records["run"].keepers) == 2
+
+
+def test_owners_that_come_back_without_cores_do_not_load_the_program():
+    """As when a local run resumes on fewer nodes. A real node could start no worker."""
+    story = Story(nodes_min=2).reach(3)
+    for host in story.hosts:
+        host.stop()
+    for host in story.hosts[2:]:
+        host.cores, host.load_error = 0, "it has no core"
+    for host in story.hosts:
+        host.restart()
+    story.finish()

@@ -540,6 +540,7 @@ class NodeRun:
     def _manage_program(self) -> None:
         record = self.record
         needed = self.active and self._named() and self._me.name in record.plan.workers
+        needed = needed and bool(self._hardware.cpus)  # The plan may be from when it had some.
         needed = needed and record.bound_engine in ("", engine_of(self._hardware.version))
         # Loading it again could take longer than a node has to return to work.
         kept = needed or (self.active and self._returning)
