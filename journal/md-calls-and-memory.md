@@ -40,7 +40,7 @@ Whole runs differ by more than most of these gains. So a run switched between va
 | Shifts that are twice as bold | EAM 777, Tersoff 555 |
 | A first leg by the longer of the two lives | No gain |
 | Fetching the rows of points and sums ahead | LJ's terms at 30,000: 177 against 180, and the instructions cost more than that |
-| EAM: its root in another loop, merged loops, one place for both tables, batches of 16 or 64 | Within 3%. It retires nearly five instructions a cycle on a core, so only fewer of them help. |
+| EAM: its root in another loop, merged loops, one place for both tables, batches of 16 or 64 | Within 3%. By count, a core with two threads does nearly five instructions a cycle, so only fewer of them help. |
 | A second Tersoff kernel for one type | 5% of the kernel |
 
 **A wrong guess.** With 30,000 atoms a core, every other variant seemed a fifth slower in its waits. Its turns had fallen on the ends of steps.
