@@ -3,7 +3,10 @@
 import pytest
 
 from tests.simulation import network
+from tests.simulation.test_gangs import GangStory
 from tests.simulation.test_sick_nodes import running, steps_in, survey
+
+_TRIAL_S = 15  # At this rate, each of its four timings lasts until it is given up.
 
 
 @pytest.fixture
@@ -31,6 +34,17 @@ def test_a_node_with_a_slow_link_holds_no_run_up(throttle, ends):
     story.wait(90)
     assert steps_in(story, 30) > usual / 2
     assert [*survey(story)] == [slow.name]
+
+
+@pytest.mark.parametrize("waits", [0.0, 0.6])
+def test_a_gang_leaves_a_slow_link_without_ending_the_step_that_it_stretches(throttle, waits):
+    story = GangStory(5, costs_s=(2, 0.1), state_bytes=1000, ranks_max=99, waits=waits).reach(3)
+    step_s, slow = story.step_s(1, 3), story.holders(2)[0]
+    throttle(story, lambda *pair: slow.machine in pair)
+    slow.clock = 0.01  # Simulated ranks send nothing, so this stretches their next step.
+    story.wait(3 * step_s + _TRIAL_S)
+    assert [*survey(story)] == [slow.name]
+    story.finish()
 
 
 def test_a_slow_network_accuses_nobody(throttle):
