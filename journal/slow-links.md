@@ -30,6 +30,17 @@ Four hosts of one virtual core on a crowded machine, with `tc` on one host's out
 - **A node that is set aside may still run shipped tasks,** as for every other cause. Their inputs crossed the slow link, and the run of tasks kept only 0.57. It now leaves the crew.
 - **An echo of 32 kB is enough.** That fits the shaper's burst. `md`'s node was not set aside in 90 s, though the machine was also very crowded then.
 
+## Late steps
+
+A gang's waits are known only when its step ends, which a slow link can put off [for minutes](md-on-separate-machines.md#a-slow-link-went-unseen-within-a-step). So its nodes are also tried once a step has lasted 1.5 times the last, and 2 s more, even if they are resting.
+On four separate machines, the node was then set aside after 23, 15 and 9 s, in steps of about 4.5 s, with one recovery. Its timings took 5 s of the second. The first is not explained.
+The run then had 0.97 of the speed that three machines gave, in one pair, whose steps both varied by a factor of two.
+
+Having the ranks report their waits as they go would be more direct. But ranks that wait for most of their time anyway would then be found only after the rest of 20 s.
+
+At first a recovery's first step was held to the length of the step before it. That step has a launch and often fewer cores, so all nodes timed their links after most recoveries. It now counts as 20 s longer.
+Those timings had also moved the draws of a simulated story, in which the queue then lent a node to a gang for 8 s. The gang planned a move to it, and kept that plan after the loan had ended, which cost it five steps on the wrong nodes. That is not mended.
+
 ## Open
 
 When its term ends, the node gets partitions again without a timing. If its link is still slow, that costs some steps and a recovery, and the term doubles.
