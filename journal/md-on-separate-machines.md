@@ -57,7 +57,8 @@ The same number of atoms under ACE, from a lattice, with two timesteps, a frame 
 ## A slow link went unseen within a step
 
 A node at 8 Mbit/s was set aside only after 18 s, and two other recoveries. **That was luck.** Ranks tell their waits when their step ends, and this one would have taken minutes. A link happened to break, which ended it.
-I first blamed the rest of 20 s between a node's timings. Now [a late step counts as a wait](slow-links.md#late-steps).
+I first blamed the rest of 20 s between a node's timings. Afterwards the run had 1.04 of the speed that three machines gave, in one pair.
+[Counting a late step as a wait](slow-links.md#late-steps) mends it, but is not in the product. The second set of 32 ran with that change, and with the stranger's below.
 
 ## A stranger
 

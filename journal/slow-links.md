@@ -32,13 +32,15 @@ Four hosts of one virtual core on a crowded machine, with `tc` on one host's out
 
 ## Late steps
 
-A gang's waits are known only when its step ends, which a slow link can put off [for minutes](md-on-separate-machines.md#a-slow-link-went-unseen-within-a-step). So its nodes are also tried once a step has lasted 1.5 times the last, and 2 s more, even if they are resting.
+A gang's waits are known only when its step ends, which a slow link can put off [for minutes](md-on-separate-machines.md#a-slow-link-went-unseen-within-a-step). The commit "Time a gang's links when its step is late" also tried its nodes once a step had lasted 1.5 times the last, and 2 s more, even if they were resting.
 On four separate machines, the node was then set aside after 23, 15 and 9 s, in steps of about 4.5 s, with one recovery. Its timings took 5 s of the second. The first is not explained.
 The run then had 0.97 of the speed that three machines gave, in one pair, whose steps both varied by a factor of two.
 
+**It was taken back.** The simulated gangs pass with it, but the fault tests on real processes have not run. More timings are more chances to accuse a crowded node, which [happens already](md-on-separate-machines.md#leads). It should come back together with a second trial before the verdict.
+
 Having the ranks report their waits as they go would be more direct. But ranks that wait for most of their time anyway would then be found only after the rest of 20 s.
 
-At first a recovery's first step was held to the length of the step before it. That step has a launch and often fewer cores, so all nodes timed their links after most recoveries. It now counts as 20 s longer.
+At first a recovery's first step was held to the length of the step before it. That step has a launch and often fewer cores, so all nodes timed their links after most recoveries. So it then counted as 20 s longer.
 Those timings had also moved the draws of a simulated story, in which the queue then lent a node to a gang for 8 s. The gang planned a move to it, and kept that plan after the loan had ended, which cost it five steps on the wrong nodes. That is not mended.
 
 ## Open

@@ -1,8 +1,7 @@
 """Finds the nodes whose links hold their runs up. See journal/slow-links.md.
 
 Both ends of a slow path look alike. So a node that waits for others times its link to two further
-machines, and is slow only if those two are far faster with each other. Ranks tell their waits only
-when their step ends, which a slow link can put off for minutes. So a late step counts as a wait.
+machines, and is slow only if those two are far faster with each other.
 """
 
 import itertools
@@ -14,7 +13,7 @@ from dataclasses import dataclass, field
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.control import LinkTimed, Meter, TimeLink
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import RunRecord
 from lockstep.protocol.uses import Use
 
 _WAITS = (Use.WAIT_NETWORK, Use.WAIT_COPY, Use.WAIT_RANKS)
@@ -23,7 +22,6 @@ _FAST = 16e6  # Bytes a second. A port that has fallen back to 100 Mbit/s is bel
 _FASTER = 6
 _TIMINGS = 4  # Of the suspect's link, since a busy process may be late for one.
 _REST_S, _REST_ON_A_SLOW_NETWORK_S, _PATIENCE_S = 20.0, 300.0, 10.0
-_LATE, _START_S = 1.5, 20.0  # A step is late after so many times the last, and `_SUSPECT_S`.
 SLOW_LINK = Symptom("its network link is far slower than the others'", term_s=300.0, is_grave=True)
 
 
@@ -35,17 +33,6 @@ class _Trial:
     due: float = 0.0
 
 
-@dataclass
-class _Step:
-    """The one that a gang is in."""
-
-    generation: int
-    reach: int
-    began_at: float
-    last_s: float
-    heard_at: float
-
-
 class SlowLinks:
     def __init__(self, membership: Membership, epoch: int) -> None:
         self._membership, self._epoch = membership, epoch
@@ -53,7 +40,6 @@ class SlowLinks:
         self._rests_until: dict[str, float] = {}
         self._trials: dict[int, _Trial] = {}  # By the number of the timing that each waits for.
         self._numbers = itertools.count()
-        self._steps: dict[str, _Step] = {}  # By run.
 
     def on_meter(self, node: str, meter: Meter, record: RunRecord, now: float) -> None:
         core_s, cores = (
@@ -64,13 +50,9 @@ class SlowLinks:
         excess_s = self._excess_s[node] + (waited_s - _ALLOWED * sum(core_s)) / (cores or 1)
         self._excess_s[node] = max(0.0, excess_s) if excess_s < _SUSPECT_S else 0.0
         if excess_s >= _SUSPECT_S:
+            self._trials = {n: each for n, each in self._trials.items() if now < each.due}
             for name in _suspects(node, meter, record):
                 self._begin(name, now)
-        is_gang = record.spec.is_gang and record.phase is Phase.RUNNING
-        if is_gang and now > (late_at := self._late_at(record, now)):
-            if self._rests_until.get(node, math.inf) - _REST_S < late_at:  # It was tried before.
-                del self._rests_until[node]
-            self._begin(node, now)
 
     def on_timed(self, timed: LinkTimed, now: float) -> None:
         if (trial := self._trials.pop(timed.number, None)) is None or timed.rate is None:
@@ -84,27 +66,11 @@ class SlowLinks:
         else:
             self._rests_until[trial.suspect] = now + _REST_ON_A_SLOW_NETWORK_S
 
-    def _late_at(self, record: RunRecord, now: float) -> float:
-        if (step := self._steps.get(record.id)) is None:
-            self._steps = {
-                run: its for run, its in self._steps.items() if now < its.heard_at + _REST_S
-            }
-            step = self._steps[record.id] = _Step(-1, -1, now, 0.0, now)
-        if (step.generation, step.reach) != (record.generation, record.reach):
-            if step.generation == record.generation:
-                step.last_s = now - step.began_at
-            else:  # Ranks start, and may replay or have fewer cores.
-                step.last_s += _START_S
-            step.generation, step.reach, step.began_at = record.generation, record.reach, now
-        step.heard_at = now
-        return step.began_at + _LATE * step.last_s + _SUSPECT_S
-
     def _begin(self, name: str, now: float) -> None:
         up, aside = self._membership.up, self._membership.aside
         if name not in up or name in aside or now < self._rests_until.get(name, -math.inf):
             return
         self._rests_until[name] = now + _REST_S
-        self._trials = {n: each for n, each in self._trials.items() if now < each.due}
         by_machine = {up[name].member.machine: name}
         for other in _from(list(up), next(self._numbers)):
             if other not in aside:
