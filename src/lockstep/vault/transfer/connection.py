@@ -268,7 +268,8 @@ class Connection:
             raise LockstepError(f"there is no log {request.log[:80]!r}: use {', '.join(bulk.LOGS)}")
         if not 0 <= request.offset < 1 << 62:
             raise LockstepError(f"a log has no offset {request.offset}")
-        self.wire.send(self._find(request.run).logs.read(request.log, request.offset))
+        run = self._find(request.run, 0)  # Clients ask every node in turn, and most may lack it.
+        self.wire.send(run.logs.read(request.log, request.offset))
 
 
 def _kept(run: StoredRun) -> RunRecord:
