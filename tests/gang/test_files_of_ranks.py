@@ -21,7 +21,8 @@ from lockstep.worker.gang.files import working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
-LOCAL = {"nodes": 2, "cores": 1, "virtual_cores": True}
+# With moves, a node that seems slow on a crowded machine would hand its rank to the other.
+LOCAL = {"nodes": 2, "cores": 1, "virtual_cores": True, "policy": "auto:no-move"}
 WRITES = """
 lockstep.input_file("input.txt")
 def main(rank):
@@ -69,6 +70,28 @@ def test_later_ranks_find_the_files_times_and_links(tmp_path):
         written = run_locally(tmp_path, code, steps, ranks=1)
     assert (tmp_path / "out/results.jsonl").read_text().count("7.0]") == 2
     assert (written / "latest").read_text() == "2"
+
+
+@pytest.mark.parametrize("where", ["local", "cluster"])
+def test_an_input_that_a_rank_has_renamed_keeps_its_contents(cluster, tmp_path, where):
+    (tmp_path / "input.txt").write_text("given")
+    code = """
+    lockstep.input_file("input.txt")
+    def main(rank):
+        for step in rank.steps():
+            if step.number == 0:
+                os.rename("input.txt", "first.txt")
+                Path("input.txt").write_text("replaced")
+            step.save("x", [Path(name).read_text() for name in ("first.txt", "input.txt")])
+    """
+    if where == "local":
+        run_locally(tmp_path, code, 2, ranks=1), run_locally(tmp_path, code, 4, ranks=1)
+    else:
+        (run := cluster.submit(gang(tmp_path, code, steps=2, ranks=1, mpi=False))).wait()
+        run.resume(gang(tmp_path, code, steps=4, ranks=1, mpi=False))
+        run.fetch(tmp_path / "out", follow=True)
+    assert (tmp_path / "out/results.jsonl").read_text().count('"x":[["given","replaced"]') == 4
+    assert (tmp_path / "out/written/first.txt").read_text() == "given"
 
 
 def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):

@@ -88,6 +88,7 @@ class WorkingFolder:
         self._own: dict[str, int] = {}  # The inodes of the kept files that this node has written.
         self._kept_as: dict[str, str] = {}  # For those whose own name another node has taken.
         self._mapped: set[str] = set()
+        self._inputs: dict[Path, int] = {}  # The inodes of the links to the program's files.
         self._top = top_of(bundle, gang)
         locks.remove_unheld({*self._top.parent.glob(f"{WORKING_PREFIX}*")} - {self._top})
         try:
@@ -96,7 +97,7 @@ class WorkingFolder:
             self._link_bundle(open_files)
         except OSError:  # A full disk must not stop ranks that write nothing.
             remove_tree(self._top, ignore_errors=True)
-            self._top = scratch
+            self._top, self._inputs = scratch, {}
             self._link_bundle(set())
         self._path = self._top / self._program.relative_to(self._bundle)
         self._awaited -= self._logs
@@ -235,6 +236,7 @@ class WorkingFolder:
 
     def _keep(self, step: int, before: dict[str, _Version], shape: Shape) -> None:
         """Follows what has changed since the folder had those files and that `shape`."""
+        self._copy_renamed_inputs()
         self._seen = self._look()
         changed = [
             name
@@ -305,7 +307,22 @@ class WorkingFolder:
         for name in _versions(self._bundle):
             link, target = self._top / name, self._bundle / name
             link.parent.mkdir(parents=True, exist_ok=True)
-            (link.hardlink_to if target in open_files else link.symlink_to)(target)
+            if target in open_files:
+                link.hardlink_to(target)
+            else:
+                link.symlink_to(target)
+                self._inputs[link] = link.lstat().st_ino
+
+    def _copy_renamed_inputs(self) -> None:
+        """As a link, it would later lead to whatever has taken its old name."""
+        gone = [link for link, inode in self._inputs.items() if _inode_of_link(link) != inode]
+        if not gone:
+            return
+        moved = {(self._inputs.pop(n), self._bundle / n.relative_to(self._top)) for n in gone}
+        for name, to in _shape_of(self._top).items():
+            if (_inode_of_link(link := self._top / name), Path(to)) in moved:
+                link.unlink()
+                shutil.copy2(to, link)
 
     def _mapped_copies(self, ranks: Iterable[int]) -> set[str]:
         """Of the files that could not be linked, those that can change without a new version."""
@@ -505,6 +522,10 @@ def _shape_of(folder: Path) -> Shape:
                     below = _shape_of(folder / entry.name).items()
                     found |= {entry.name: FOLDER} | {f"{entry.name}/{n}": to for n, to in below}
     return found
+
+
+def _inode_of_link(path: Path) -> int | None:
+    return path.lstat().st_ino if path.is_symlink() else None
 
 
 def _parent_of(name: str) -> str:

@@ -1,0 +1,8 @@
+# An input that a rank had renamed took another file's contents
+
+- **Found by** a test of rotating logs, which failed once on a crowded machine with a dangling link in `written/`.
+- **It showed** in a gang that renamed `input.txt` to `first.txt`, and wrote a new `input.txt`. After a resume, `first.txt` read as the new file, with no error.
+- **Cause.** The working folder has links to the program's files. A renamed one was kept like a rank's own link to an input, as a link to the input's name.
+- **Fix.** The folder notes the inodes of the links that it makes. One that turns up under another name becomes a copy, and is kept like any file.
+- **Test.** `test_an_input_that_a_rank_has_renamed_keeps_its_contents`, locally and on a cluster.
+- **The first test had a fault too.** The planner had taken a node for slow, and put both ranks on the other, where they raced to rotate one log. That file's local runs now use `auto:no-move`.
