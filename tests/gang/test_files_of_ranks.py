@@ -73,24 +73,30 @@ def test_later_ranks_find_the_files_times_and_links(tmp_path):
 
 
 @pytest.mark.parametrize("where", ["local", "cluster"])
-def test_an_input_that_a_rank_has_renamed_keeps_its_contents(cluster, tmp_path, where):
+def test_inputs_stay_renamed_or_removed_as_the_steps_left_them(cluster, tmp_path, where):
     (tmp_path / "input.txt").write_text("given")
+    (tmp_path / "spent.txt").write_text("once")
     code = """
-    lockstep.input_file("input.txt")
+    lockstep.input_file("input.txt"), lockstep.input_file("spent.txt")
     def main(rank):
+        assert Path("spent.txt").exists() == (rank.first_step == 0)
         for step in rank.steps():
             if step.number == 0:
-                os.rename("input.txt", "first.txt")
+                os.rename("input.txt", "first.txt"), os.remove("spent.txt")
                 Path("input.txt").write_text("replaced")
-            step.save("x", [Path(name).read_text() for name in ("first.txt", "input.txt")])
+            step.save("x", [path.read_text() for path in sorted(Path().glob("*.txt"))])
     """
-    if where == "local":
-        run_locally(tmp_path, code, 2, ranks=1), run_locally(tmp_path, code, 4, ranks=1)
-    else:
-        (run := cluster.submit(gang(tmp_path, code, steps=2, ranks=1, mpi=False))).wait()
-        run.resume(gang(tmp_path, code, steps=4, ranks=1, mpi=False))
-        run.fetch(tmp_path / "out", follow=True)
-    assert (tmp_path / "out/results.jsonl").read_text().count('"x":[["given","replaced"]') == 4
+    for steps in (2, 4, 6):
+        if where == "local":
+            run_locally(tmp_path, code, steps, ranks=1)
+            continue
+        path = gang(tmp_path, code, steps=steps, ranks=1, mpi=False)
+        if steps == 2:
+            run = cluster.submit(path)
+        else:
+            run.resume(path)
+        run.wait(), run.fetch(tmp_path / "out")
+    assert (tmp_path / "out/results.jsonl").read_text().count('"x":[["given","replaced"]') == 6
     assert (tmp_path / "out/written/first.txt").read_text() == "given"
 
 

@@ -65,9 +65,8 @@ class History:
 
     def shape_before(self, step: int, is_starting: bool) -> Shape:
         """A start finds no link of an earlier start, since it will usually make that again."""
-        void = _undone(self._changes, step)
-        last = {each.name: each for each in self._changes if each not in void}
-        undone = self._voided | {each.name for each in void}
+        last = self._last_before(step)
+        undone = self._voided | {each.name for each in _undone(self._changes, step)}
         shape = {name: to for name, to in self._shape.items() if name not in undone}
         for name, change in last.items():
             is_of_a_start = bool(change.start and change.to)
@@ -76,6 +75,11 @@ class History:
             if is_of_a_start and is_starting:
                 del shape[name]
         return shape
+
+    def removed_before(self, step: int) -> set[str]:
+        """The links and folders that steps, and not starts, have removed."""
+        last = self._last_before(step)
+        return {name for name, each in last.items() if each.to is None and not each.start}
 
     def go_on(self, launch: str, step: int) -> dict[str, str | None]:
         """Voids what earlier launches did from that step on, which is now computed anew.
@@ -108,6 +112,10 @@ class History:
         if lines:
             with self._path.open("a") as file:  # The first break ends a line that a kill has torn.
                 file.write("".join(f"\n{json.dumps(line)}" for line in lines))
+
+    def _last_before(self, step: int) -> dict[str, Change]:
+        void = _undone(self._changes, step)
+        return {each.name: each for each in self._changes if each not in void}
 
     def _valid(self) -> tuple[list[Change], set[str]]:
         """In the order of their steps, and the names of those that are void."""

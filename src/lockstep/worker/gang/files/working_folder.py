@@ -313,9 +313,12 @@ class WorkingFolder:
                 link.symlink_to(target)
                 self._inputs[link] = link.lstat().st_ino
 
+    def _is_input(self, link: Path) -> bool:
+        return link in self._inputs and self._inputs[link] == _inode_of_link(link)
+
     def _copy_renamed_inputs(self) -> None:
         """As a link, it would later lead to whatever has taken its old name."""
-        gone = [link for link, inode in self._inputs.items() if _inode_of_link(link) != inode]
+        gone = [link for link in self._inputs if not self._is_input(link)]
         if not gone:
             return
         moved = {(self._inputs.pop(n), self._bundle / n.relative_to(self._top)) for n in gone}
@@ -432,7 +435,11 @@ class WorkingFolder:
         for name in due:
             if not (name in self._own or (name in self._seen and self._seen[name].nbytes)):
                 _copy_over(self._kept, name, self._path / name, self._lengths)
-        if due or given != self._given:
+        removed = (self._path / name for name in self._history.removed_before(step))
+        spent = [*filter(self._is_input, removed)]
+        for link in spent:
+            link.unlink()
+        if due or spent or given != self._given:
             self._seen, self._shape = self._look(), _shape_of(self._path)
 
     def _links_that_may_be_made_again(self) -> set[str]:
