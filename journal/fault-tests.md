@@ -75,3 +75,29 @@ its own processes, in turns by the clock. That mode has run only on hosts that s
 With 15 s steps, 3 of 20 healed nodes took 6.7 to 7.7 s to finish work for both programs, against a goal
 of 5 s and a promise of 30 s. The likely cause is that no analysis task exists until the next step is
 computed. That was not confirmed.
+
+## The audit of 0.10.0
+
+A tester who wrote none of the code ran a confined cluster of four hosts with etcd, each host with its own network namespace and caches.
+One to three runs at a time were submitted again and again under the catalogue's faults, alone and in pairs, and three clients followed each.
+The record went to the checkers, and each output had to have the bytes of a run without faults. The five CPUs were shared with other tests.
+
+| Promise | What was done | Outcome |
+|---|---|---|
+| P1 to P3, and the same bytes | 219 faults, 148 of them after most of the release's last changes. The loads were random tasks, `md` under ACE, a translated script, scripts with the kernels for Tersoff and PPPM, a branch from an exported restart file, ranks' files, an ASE driver, PLUMED, KIM and Colvars. | 55 runs, with no loss and no changed byte of a trajectory |
+| Scripts equal LAMMPS | The three libraries' files beside those of `mpiexec`. Some 35 changes of the forces between runs, under our kernels and confined. Plain LAMMPS from exported restart files. | Equal, the kernels to 1e-12 |
+| Slurm | Ranks' files and PLUMED, each through a last checkpoint, a killed job, a takeover, a dead host and cleared disks | The values and files of an unbroken run |
+| Upgrades | Ten runs that 0.9.1 stopped or lost, half of them on a cluster and without their file. The examples of its manual. | The same bytes. All 26 pages work, as the manual's own test follows them. |
+| Installing | A small main job, from a wheel and from a git URL, with empty caches | The same bytes from both |
+| P4 while cores are lent | A script on three pinned cores, which had priority over the other tests | At most 1.09 runnable threads a core, in 234 half seconds with loans |
+| P5 | Cuts of 4 to 20 s: 19 under sleeping tasks with steps of 11 s, 6 under a lending gang with 16 s, 7 under a script with about 8 s, and 4 under `md` with 22 s | At worst 18.5 s, and 29.5 s for `md`, whose steps were too long for the promise |
+| The simulation | 293 new seeds in 35 modes, of the 10,000 intended. Each costs about 3 s of a CPU. | One false alarm, below |
+| Earlier releases' bugs | 188 of 425 reproducers | 159 pass, 4 are out of date, and 25 reached no verdict |
+
+- **The one find** loses nothing. On a cluster, each resume of an ASE driver left a copy of its trajectory as `NAME.before-step-N`, since ASE rewrites the file's header. It is mended.
+- **`--storage 8000067`** fails P1's checker at eb067dc2, and the runtime is right. Both holders' disks and the ledger were destroyed, and a third machine came back with step 5.
+  The checker excuses steps from the destroyed snapshot on, but not steps 6 to 8, which had been released. It stays as it is, since a wider excuse could hide a deletion that came too soon.
+- **`--healing --malleable 8000131`** seemed to hang, and passes after 176 s of a CPU.
+- **Four reproducers called a right answer wrong.** Three compare with LAMMPS on one rank, and equal it on two. One expects strain's former reference. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
+- **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`.
+- **Not done:** P4 and P5 on an idle machine, DeePMD, and faults on separate machines.
