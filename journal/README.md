@@ -28,6 +28,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Compiling in parallel](compiling-in-parallel.md)
 - [Gangs whose ranks follow the cores](elastic-gangs.md)
 - [What a rank may keep open at the end of a step](files-of-ranks.md)
+- [Taking back what an unsaved step has appended](files-of-unsaved-steps.md)
 - [A gang that follows the grants](following-the-grants.md)
 - [How a gang shares cores](gang-cores.md)
 - [Gangs beside sick nodes](gang-health.md)
@@ -59,8 +60,10 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Molecular dynamics
 
 - [Services wake on common beats](common-beats.md)
+- [The learned kernel near its roofline](learned-kernel-on-avx2.md)
 - [Anchors ahead of the atoms, and a thicker skin](md-anchors.md)
 - [What `md` spends between its steps](md-between-steps.md)
+- [Tuning the tiles: calls, tables and memory](md-calls-and-memory.md)
 - [MD follows the density](md-following-density.md)
 - [One kernel for ACE, MTP and NEP](md-learned-potentials.md)
 - [Loads: when an atom's sums are exact](md-loads.md)
@@ -70,6 +73,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Cores that come and go within a step of `md`](md-musters.md)
 - [Neighbour lists in MD](md-neighbour-lists.md)
 - [`md` on 8 to 64 separate machines](md-on-64-machines.md)
+- [Tiles and lasting ranks on separate machines](md-on-separate-machines.md)
 - [One task and one hop for each timestep](md-one-hop.md)
 - [Making the resident timestep the only one](md-one-timestep.md)
 - [The pair kernels on one core](md-pair-kernels.md)
@@ -169,6 +173,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Power cuts, lost racks and hundreds of machines](hundreds-of-machines.md)
 - [Measurements of releases 0.2.0 to 0.7.0](measurements-until-0.7.md)
 - [Measurements of 0.8 and 0.9](measurements-until-0.9.md)
+- [One job for each file, and one class for each name](one-job-for-each-file.md)
 - [What we took from OCR-Vx, DLB and TINS](prior-art.md)
 - [The real vault in the simulation](simulated-vault.md)
 - [Testing the promises in a seeded simulation](simulation.md)

@@ -189,8 +189,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Later ranks found their files with new times, and without their links](ranks-files-lose-times-and-links.md)
 - [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
 - [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
+- [A stop lost what a rank's own alarm was to write](ranks-own-alarm-lost-its-output.md)
 - [Each recovery left a restart file behind](recoveries-leave-restart-files.md)
+- [An input that a rank had renamed took another file's contents](renamed-input-took-other-contents.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
+- [After a cut, a gang's first result waited for a further turn](result-slipped-behind-a-turn-after-a-cut.md)
 - [A result's `run_ended` skipped what follows the ranks' loop](run-ended-skips-the-ranks-end.md)
 - [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
@@ -361,6 +364,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [With an `s` or `m` face, a barostat followed `timesteps_per_step`](barostat-ignores-moving-faces.md)
 - [`md` stopped if one side shrank to a seventh within a step](box-shrinks-within-a-step.md)
 - [The bundled Stillinger-Weber shared energy otherwise](bundled-sw-shares-energy-otherwise.md)
+- [Helpers that were meant to be called were copied into each caller](called-helpers-were-inlined.md)
 - [Stochastic rescaling of all atoms was too cold](csvr-too-cold.md)
 - [The default cutoff left out unlike pairs](default-cutoff-ignores-pair-sigmas.md)
 - [A thin box or a short cutoff shortened the neighbour distance](default-distances-follow-the-box.md)
@@ -389,6 +393,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A potential whose path leads nowhere came from the wheel, and not from the lab](path-to-potential-skips-lab-collection.md)
 - [Frozen atoms jumped to the opposite face, or off their plane](resting-atoms-change-their-coordinates.md)
 - [A run of 0.8.0 went on with corrected physics, and was not told](resumed-run-is-not-told-of-corrected-physics.md)
+- [NEP within `hybrid/scaled` was refused](scaled-nep-was-refused.md)
 - [A short ZBL ignored its factor and `compute no`](short-zbl-escapes-the-kernel-check.md)
 - [A box that shrank stopped `md`](shrinking-box-stops-md.md)
 - [A submitted script ran with the wheel's potential in place of the lab's](submit-ignores-lab-potentials.md)
@@ -573,6 +578,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
 - [One bad bit in an archive's index lost all its results](rotten-index-hides-good-rows.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
+- [A run that had filled the disk waited for ever](run-that-filled-its-disks-waited.md)
 - [Tasks that were kept for a sample never reached a healed node](sampled-tasks-never-reached-a-healed-node.md)
 - [A second change of leader forgot results that only a silent machine had heard of](second-failover-denies-results.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
@@ -696,6 +702,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A node of another release never heard of a revocation](refused-node-misses-revocations.md)
 - [A run was computed by another release than its user's, in silence](releases-mixed-in-silence.md)
 - [Replacing the keys took a local cluster's runs away](replacing-keys-drops-local-runs.md)
+- [A resume on fewer nodes failed by chance](resume-on-fewer-nodes-failed.md)
 - [A restored state folder confirmed revocations that had no effect](revoke-after-state-restore.md)
 - [A run failed between an installation and the cluster's restart](run-failed-between-install-and-restart.md)
 - [`cluster stop` stopped and erased another cluster](stop-erases-removed-hosts.md)
@@ -723,6 +730,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Dropping a large arena got its node evicted](dropped-arena-silences-node.md)
 - [A write far past a shared array goes unnoticed](far-overrun.md)
 - [An interrupt during the load printed a fork server's traceback](fork-server-traceback.md)
+- [A suspended task's children stayed frozen after its end](frozen-children-outlived-their-task.md)
 - [A loop was held for good by a few unread bytes](jammed-loop-deadlock.md)
 - [A spread `fix langevin` had another friction than LAMMPS's](langevin-friction-differs.md)
 - [Three legal uses of `carry` stopped the run](legal-carries-refused.md)
@@ -757,8 +765,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Tests and measurements
 
+- [The test of two histories sometimes met an earlier, rightful stop](fork-test-struck-between-two-writes.md)
 - [A seed of the simulation played differently on another number of CPUs](seeds-followed-the-number-of-cpus.md)
 - [The simulation's owner made a second run under the same id](simulated-owner-submitted-a-run-twice.md)
+- [Two tests of lasting ranks assumed that no node is benched](test-assumed-that-no-node-is-benched.md)
 - [The simulation expected a healed node to work for a run that was bound to fail](test-awaited-work-for-a-doomed-run.md)
 - [A test counted on three voters in every probe](test-counted-on-three-voters.md)
 - [A test raced with TCP's acknowledgement](test-raced-with-an-acknowledgement.md)
@@ -766,6 +776,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Tests of ledgers, slow links and late hosts failed on a slow machine](tests-judge-a-slow-machine.md)
 - [The tests of the status's verdicts judged the machine's speed](tests-judged-speed.md)
 - [Two tests could be given the same ports](tests-share-ports.md)
+- [Two seeds failed by faults of their checks](two-seeds-failed-by-their-checks.md)
 - [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
 
 ## The dashboard
