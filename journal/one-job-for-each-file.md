@@ -39,3 +39,4 @@ Each pair has the same story, line for line, and ends at the same simulated time
 - `Meters` first kept the node's `Hardware`. A test gives a node another processor by replacing that, so its reports would have
   kept the old one. The processor is now passed with each report.
 - `Source | None` passed the type checker and failed on import, since `Source` is a string at run time.
+- The naive controller of the benchmarks lifts the lag limit by patching a constant, which the split of the record had moved. The patch then changed nothing, and the test that the naive one runs out of memory failed.

@@ -10,7 +10,8 @@ from unittest import mock
 
 from lockstep.controller.core import controller
 from lockstep.controller.core.leader import Leader
-from lockstep.protocol import control, record
+from lockstep.protocol import control
+from lockstep.protocol.record import run_record, spec
 
 POLICY = "grants"
 _EVERY_S = 0.2
@@ -47,6 +48,7 @@ class NaiveLeader(Leader):
 def installed():
     with (
         mock.patch.object(controller, "Leader", NaiveLeader),
-        mock.patch.object(record, "LAG_STEPS_MAX", _NO_LIMIT_STEPS),
+        mock.patch.object(run_record, "LAG_STEPS_MAX", _NO_LIMIT_STEPS),
+        mock.patch.object(spec, "LAG_STEPS_MAX", _NO_LIMIT_STEPS),
     ):
         yield
