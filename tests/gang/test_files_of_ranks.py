@@ -100,6 +100,22 @@ def test_inputs_stay_renamed_or_removed_as_the_steps_left_them(cluster, tmp_path
     assert (tmp_path / "out/written/first.txt").read_text() == "given"
 
 
+def test_a_folder_of_inputs_and_an_input_that_the_first_start_has_removed_stay_away(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/table").touch(), (tmp_path / "spent").touch()
+    code = """
+    lockstep.input_file("data/table"), lockstep.input_file("spent")
+    def main(rank):
+        rank.first_step or os.remove("spent")
+        for step in rank.steps():
+            step.number or os.rename("data", "used")
+            step.save("x", [os.path.lexists(name) for name in ("spent", "data", "used/table")])
+    """
+    for steps in (1, 2, 3):
+        run_locally(tmp_path, code, steps, ranks=1)
+    assert (tmp_path / "out/results.jsonl").read_text().count("[[false,false,true]]") == 3
+
+
 def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/table").write_text("42")

@@ -1,6 +1,7 @@
 """State that lies outside a driver's plain variables, and atoms that change under the watch."""
 
 import re
+import textwrap
 
 import pytest
 
@@ -160,3 +161,24 @@ def main(driver):
             del pending
 """
     assert "bring `pending` back" in run(write(tmp_path, ASE + code), check=False)
+
+
+@pytest.mark.parametrize("where", ["local", "cluster"])
+def test_the_set_up_finds_the_inputs_that_steps_have_moved(cluster, tmp_path, where):
+    code = """
+    def main(driver):
+        atoms, given = copper(), [Path(f"{name}.in").read_text() for name in "abc"]
+        atoms.calc = LennardJones(sigma=2, epsilon=0.01, rc=4)
+        for step in driver.steps(atoms):
+            if step == 0:
+                os.rename("a.in", "a.done"), os.remove("b.in"), os.rename("c.in", "c.done")
+                Path("c.in").write_text("new")
+            step == 2 and die_once()
+            driver.publish(found={each.name: each.read_text() for each in Path().glob("?.*")})
+    """
+    for name in "abc":
+        (tmp_path / f"{name}.in").write_text(name)
+    path = write(tmp_path, ASE + textwrap.dedent(code), files="*.in")
+    lines = lines_of(run(path)) if where == "local" else cluster.submit(path).results()
+    assert [line["found"] for line in lines] == [{"a.done": "a", "c.done": "c", "c.in": "new"}] * 4
+    assert (tmp_path / "died").exists()

@@ -4,6 +4,7 @@ import os
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Set
+from pathlib import Path
 from types import FrameType
 from typing import Any
 
@@ -121,13 +122,13 @@ class Driver:
         """As `lockstep.Rank.keep_open`."""
         self._rank.keep_open(path)
 
-    def run(self, main: Callable[[Any], object]) -> None:
+    def run(self, main: Callable[[Any], object], inputs: Mapping[str, Path]) -> None:
         function = set_up.function_of(main)
         self._main, self._as_loaded = function.__code__, as_loaded(owners := own_owners(function))
         self._watch = edits.Watch(function, {n: variables_of(each) for n, each in owners.items()})
         self._names = {each for each in set_up.words_before_loop(main) if isinstance(each, str)}
         if self._rank.first_step:
-            self._written.set_aside()
+            self._written.set_aside(inputs)
             self._engine.of_all_ranks(None)
         sys.addaudithook(self._written.note)
         self._watch.begin()

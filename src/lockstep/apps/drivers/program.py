@@ -42,11 +42,11 @@ def for_ase(
         raise ProgramError("this program needs ASE: pip install ase")
     from lockstep.apps.drivers.with_ase import Ase
 
-    _inputs(files)
+    inputs = _inputs(files)
     analyses = Analyses(analysis or {}, [arrays] if isinstance(arrays, str) else [*arrays])
 
     def drive(rank: lockstep.Rank) -> None:
-        Driver(Ase(rank, threads), analyses).run(main)
+        Driver(Ase(rank, threads), analyses).run(main, inputs)
 
     gang = lockstep.Gang(drive, mpi=False, threads=_THREADS_MAX if threads is None else threads)
     readout = {"temperature": "K", "total_energy": "eV", "time": "ps"}

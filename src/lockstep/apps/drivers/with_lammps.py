@@ -242,7 +242,7 @@ def drive(
         tempfile.tempdir = usual
         os.chdir(home)
         ranks.when_torn = lambda message: rank.finish(functools.partial(_fail, message))
-        LammpsDriver(Lammps(rank, instance), analyses).run(main)
+        LammpsDriver(Lammps(rank, instance), analyses).run(main, inputs)
 
 
 @functools.lru_cache(64)

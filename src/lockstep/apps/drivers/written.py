@@ -10,7 +10,7 @@ import io
 import os
 import shutil
 import tempfile
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -56,6 +56,7 @@ class Written:
         self._begun, self._made, self._removed = set[str](), set[str](), {*own.removed}
         self._aside: dict[str, Path] = {}
         self._spare: Path | None = None
+        self._lent: list[str] = []  # Inputs that steps have moved, removed or replaced.
         notes, self._stamps = rank.notes_folder, own.stamps
         self._overwritten = notes and Overwritten(notes, rank.number, rank.first_step)
         unmarked = own.stamps.keys() - {name for each in saved for name in each.marks}
@@ -84,7 +85,7 @@ class Written:
             names, sorted(self._elsewhere), marks, sorted(self._made - {*names}), self._stamps
         )
 
-    def set_aside(self) -> None:
+    def set_aside(self, inputs: Mapping[str, Path]) -> None:
         """So that the set-up finds what it found at first."""
         if self._is_first:
             self._bring_back_overwritten()
@@ -95,6 +96,11 @@ class Written:
             for folder in sorted({up for name in names for up in Path(name).parents})[:0:-1]:
                 with contextlib.suppress(OSError):  # It has inputs.
                     self.path_of(str(folder)).rmdir()
+        for name, source in inputs.items() if self._is_first and self._folder else ():
+            if not os.path.lexists(path := self.path_of(name)):
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.symlink_to(source)
+                self._lent.append(name)
         for name in self._elsewhere:
             spare = (path := Path(name)).with_name(f".{path.name}.during-set-up")
             if path.is_file() and not spare.exists():  # Or else a start was killed.
@@ -111,6 +117,9 @@ class Written:
     def put_back(self) -> None:
         """What was set aside. An open file keeps its descriptor."""
         aside, self._aside = self._aside, {}
+        while self._lent:
+            if (name := self._lent.pop()) not in aside and self.path_of(name).is_symlink():
+                self.path_of(name).unlink()
         if not aside:
             return
         streams = self.flush()

@@ -76,10 +76,10 @@ class History:
                 del shape[name]
         return shape
 
-    def removed_before(self, step: int) -> set[str]:
-        """The links and folders that steps, and not starts, have removed."""
-        last = self._last_before(step)
-        return {name for name, each in last.items() if each.to is None and not each.start}
+    def removed_before(self, step: int, is_starting: bool) -> set[str]:
+        """Links and folders. A start finds what an earlier start has removed, to do that again."""
+        gone = (each for each in self._last_before(step).values() if each.to is None)
+        return {each.name for each in gone if not (each.start and is_starting)}
 
     def go_on(self, launch: str, step: int) -> dict[str, str | None]:
         """Voids what earlier launches did from that step on, which is now computed anew.

@@ -435,10 +435,13 @@ class WorkingFolder:
         for name in due:
             if not (name in self._own or (name in self._seen and self._seen[name].nbytes)):
                 _copy_over(self._kept, name, self._path / name, self._lengths)
-        removed = (self._path / name for name in self._history.removed_before(step))
-        spent = [*filter(self._is_input, removed)]
-        for link in spent:
-            link.unlink()
+        removed = self._history.removed_before(step, self._is_starting)
+        spent = [name for name in removed if self._is_input(self._path / name)]
+        for name in spent:
+            (self._path / name).unlink()
+        for name in sorted(removed & _folders_of(spent), reverse=True):
+            with contextlib.suppress(OSError):  # It has other files.
+                (self._path / name).rmdir()
         if due or spent or given != self._given:
             self._seen, self._shape = self._look(), _shape_of(self._path)
 
