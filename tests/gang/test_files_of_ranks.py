@@ -116,6 +116,21 @@ def test_a_folder_of_inputs_and_an_input_that_the_first_start_has_removed_stay_a
     assert (tmp_path / "out/results.jsonl").read_text().count("[[false,false,true]]") == 3
 
 
+def test_a_link_to_an_input_outlasts_the_input_s_name(tmp_path):
+    """Lockstep 0.9.2 has kept a renamed input as such a link."""
+    (tmp_path / "table").write_text("42")
+    code = """
+    TABLE = lockstep.input_file("table")
+    def main(rank):
+        for step in rank.steps():
+            step.number or (os.symlink(TABLE, "own"), os.remove("table"))
+            step.save("x", [Path("own").read_text(), os.path.lexists("table")])
+    """
+    for steps in (1, 2, 3):
+        run_locally(tmp_path, code, steps, ranks=1)
+    assert (tmp_path / "out/results.jsonl").read_text().count('[["42",false]]') == 3
+
+
 def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/table").write_text("42")

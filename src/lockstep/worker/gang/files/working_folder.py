@@ -436,14 +436,22 @@ class WorkingFolder:
             if not (name in self._own or (name in self._seen and self._seen[name].nbytes)):
                 _copy_over(self._kept, name, self._path / name, self._lengths)
         removed = self._history.removed_before(step, self._is_starting)
+        if self._remove_inputs(removed) or due or given != self._given:
+            self._seen, self._shape = self._look(), _shape_of(self._path)
+
+    def _remove_inputs(self, removed: set[str]) -> bool:
+        """Returns whether there were any. A kept link to one then leads to the program's file."""
         spent = [name for name in removed if self._is_input(self._path / name)]
         for name in spent:
             (self._path / name).unlink()
         for name in sorted(removed & _folders_of(spent), reverse=True):
             with contextlib.suppress(OSError):  # It has other files.
                 (self._path / name).rmdir()
-        if due or spent or given != self._given:
-            self._seen, self._shape = self._look(), _shape_of(self._path)
+        for name, to in self._given.items() if spent else ():
+            link, goal = self._path / name, os.path.normpath(Path(name).parent / to)
+            if to and goal in spent and link.is_symlink() and not link.exists():
+                _put_link(link, str(self._program / goal))
+        return bool(spent)
 
     def _links_that_may_be_made_again(self) -> set[str]:
         """Those that steps have replaced since a start made them, and those of unknown steps."""
