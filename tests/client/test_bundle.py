@@ -144,7 +144,7 @@ def test_an_earlier_releases_program_loads_if_it_still_means_the_same(project, t
     assert result["found"][0] == 1
     changed = run_elsewhere(data, tmp_path / "other", lockstep="0.2.0", identity={"seed": "1"})
     assert "has other seed" in changed
-    assert "Lockstep 0.10.0, but" in run_elsewhere(data, tmp_path / "later", lockstep="0.10.0")
+    assert "Lockstep 0.100.0, but" in run_elsewhere(data, tmp_path / "later", lockstep="0.100.0")
 
 
 def test_a_sites_lammps_on_the_python_path_does_not_travel(tmp_path, monkeypatch):

@@ -103,11 +103,13 @@ def test_a_task_that_is_refused_memory_gets_that_of_shipped_inputs():
     world, _ = hot_block(8)
     world.run_until(lambda: world.audit.published[RUN] >= 1)
     record = world.audit.records[RUN]
-    run = world.host(record.plan.layouts[-1].owner(0)).agent.node.runs[RUN]
+    node = world.host(record.plan.layouts[-1].owner(0)).agent.node
+    run = node.runs[RUN]
     lane = run.attempt.lanes[Side.ANALYSIS]
     world.run_until(lambda: run.attempt.shipping._sent and lane.heap)
     run.memo.give_up()
-    run.on_raised(lane.pop(), "the run's blocks would take too much", out_of_memory=True)
+    error = "the run's blocks would take too much"
+    node._task_failures.on_raised(run, lane.pop(), error, out_of_memory=True)
     assert not run.attempt.shipping._sent
     world.run_until(lambda: world.audit.published[RUN] == 7)
     assert world.audit.records[RUN].generation == record.generation
