@@ -131,6 +131,26 @@ def test_a_link_to_an_input_outlasts_the_input_s_name(tmp_path):
     assert (tmp_path / "out/results.jsonl").read_text().count('[["42",false]]') == 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs are links, in each start")
+@pytest.mark.parametrize("way", ["copied as a link", "renamed in the start"])
+def test_a_file_that_was_made_of_an_input_keeps_its_contents(launch, tmp_path, way):
+    (tmp_path / "bundle-0").mkdir()
+    (tmp_path / "bundle-0/input").write_text("given")
+    for name, step in (("first", 0), ("second", 1)):
+        folder, path = launch(name, step)
+        if "start" in way and (path / "input").exists():
+            (path / "input").rename(path / "own")
+        folder.keep([])
+        if not step:
+            if "link" in way:
+                shutil.copy(path / "input", path / "own", follow_symlinks=False)
+                (path / "input").unlink()
+            (path / ("input" if "link" in way else "own")).write_text("new")
+            saved = (path / "own").read_text()
+            folder.keep([], Turn(name, step, True, False, None))
+    assert (path / "own").read_text() == saved
+
+
 def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/table").write_text("42")
