@@ -97,6 +97,7 @@ The record went to the checkers, and each output had to have the bytes of a run 
 - **The one find** loses nothing. On a cluster, each resume of an ASE driver left a copy of its trajectory as `NAME.before-step-N`, since ASE rewrites the file's header. It is mended.
 - **`--storage 8000067`** fails P1's checker at eb067dc2, and the runtime is right. Both holders' disks and the ledger were destroyed, and a third machine came back with step 5.
   The checker excuses steps from the destroyed snapshot on, but not steps 6 to 8, which had been released. It stays as it is, since a wider excuse could hide a deletion that came too soon.
+- **`--healing 8500321`** reports a deleted piece, and nothing was deleted. The fault flipped bits while an fsync was under way, whose earlier image then undid them on the simulated disk. The next fsync wrote them from the cache, and the checker took that for a deletion. The simulated disk is not mended.
 - **`--healing --malleable 8000131`** seemed to hang, and passes after 176 s of a CPU.
 - **Four reproducers called a right answer wrong.** Three compare with LAMMPS on one rank, and equal it on two. One expects strain's former reference. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
 - **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`.
