@@ -91,14 +91,14 @@ The record went to the checkers, and each output had to have the bytes of a run 
 | Installing | A small main job, from a wheel and from a git URL, with empty caches | The same bytes from both |
 | P4 while cores are lent | A script on three pinned cores, which had priority over the other tests | At most 1.09 runnable threads a core, in 234 half seconds with loans |
 | P5 | Cuts of 4 to 20 s: 19 under sleeping tasks with steps of 11 s, 6 under a lending gang with 16 s, 7 under a script with about 8 s, and 4 under `md` with 22 s | At worst 18.5 s, and 29.5 s for `md`, whose steps were too long for the promise |
-| The simulation | 293 new seeds in 35 modes, of the 10,000 intended. Each costs about 3 s of a CPU. | One false alarm, below |
-| Earlier releases' bugs | 188 of 425 reproducers | 159 pass, 4 are out of date, and 25 reached no verdict |
+| The simulation | 937 new seeds in 35 modes, of the 10,000 intended, 644 of them on the final code. Each costs about 3 s of a CPU. | Two false alarms, below |
+| Earlier releases' bugs | 370 of 431 reproducers | 328 pass, 8 fail as told below, and 34 reached no verdict |
 
 - **The one find** loses nothing. On a cluster, each resume of an ASE driver left a copy of its trajectory as `NAME.before-step-N`, since ASE rewrites the file's header. It is mended.
 - **`--storage 8000067`** fails P1's checker at eb067dc2, and the runtime is right. Both holders' disks and the ledger were destroyed, and a third machine came back with step 5.
   The checker excuses steps from the destroyed snapshot on, but not steps 6 to 8, which had been released. It stays as it is, since a wider excuse could hide a deletion that came too soon.
 - **`--healing 8500321`** reports a deleted piece, and nothing was deleted. The fault flipped bits while an fsync was under way, whose earlier image then undid them on the simulated disk. The next fsync wrote them from the cache, and the checker took that for a deletion. The simulated disk is not mended.
 - **`--healing --malleable 8000131`** seemed to hang, and passes after 176 s of a CPU.
-- **Four reproducers called a right answer wrong.** Three compare with LAMMPS on one rank, and equal it on two. One expects strain's former reference. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
+- **Eight reproducers fail.** Five compare two ranks with LAMMPS on one, as they did before this release. Three of those were seen to equal it on two, and one to equal it with `velocity ... loop geom`. One expects strain's former reference, one expects no wait after a power cut, and one finished only 88 of its 160 runs in time, with no leak. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
 - **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`.
 - **Not done:** P4 and P5 on an idle machine, DeePMD, and faults on separate machines.
