@@ -161,3 +161,9 @@ So `md`'s links are as fast as this network, whose least round trip of 2 ms misl
 UF3 runs LAMMPS's own code in all three contenders, so the job measures how the cores are used, and the studies measure the kernels.
 
 **Not explained:** with clouds of 0.7 of today's density, one run of `md` on 2 × 16 cores took 7 to 15 s for calm steps that had 1.5 s of work. LAMMPS took 2.7 s.
+
+## The main job at 0.10.0
+
+An earlier race gave 285, 371 and 423 steps an hour, against 254, 319 and 329 for 0.9.1, on a host that was busier in each of 0.9.1's turns. We took that for a gain of about a sixth.
+On a quiet host it was 339, 383 and 378 against 318, 359 and 380, which shows none. The simulation has 0.55 of the cores in both. The waits for tasks (0.05) and for wide tasks (0.04) are gone, but those for ranks grew from 0.07 to 0.12.
+The longest gap between results grew from 16 s to 21 s. Its cause was not traced.
