@@ -28,7 +28,8 @@ class FilesInPlace(Files):
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
         super().__init__(base, inputs, potentials)
-        self._places = self._as_named = _AsNamed(Path.cwd())  # The session's own folder.
+        self.private = Path.cwd()  # The session's own folder.
+        self._places = self._as_named = _AsNamed(self.private)
 
     def make_temporary(self, template: str) -> str:
         self._as_named.temporary += (os.path.normpath(template[:-6]),)

@@ -1,5 +1,6 @@
 """Calls a driver in a rank, and makes a step of each turn of its loop."""
 
+import copy
 import os
 import sys
 from abc import ABC, abstractmethod
@@ -13,7 +14,7 @@ import msgspec
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.drivers import edits, set_up
-from lockstep.apps.drivers.sights import SIGHT, VALUES, Analyses, Sight
+from lockstep.apps.drivers.sights import OWN_NAMES, SIGHT, VALUES, Analyses, Sight
 from lockstep.apps.drivers.variables import Reduced, Variables, as_loaded, own_owners, variables_of
 from lockstep.apps.drivers.written import Saved, Written
 
@@ -28,6 +29,7 @@ class Engine(ABC):
         self.rank = rank
         self.needs: Set[str] = set()
         """The arrays that the analysis uses."""
+        self.follows_atoms = False
 
     @abstractmethod
     def begin(self, subject: Any, find: Callable[[], Any]) -> None:
@@ -94,7 +96,8 @@ class Driver:
         self._values: dict[str, Any] = {}
         self._main: Any = None
         self._as_loaded: dict[int, dict[str, Any]] = {}
-        self._has_looped = False
+        self._has_looped = self._has_ended = False
+        self._step = 0
         self._left_in: Callable[[], None] | None = None  # Ends the step that it has broken off.
 
     def steps(self, subject: Any) -> Iterator[int]:
@@ -108,8 +111,12 @@ class Driver:
         return self._loop(frame, subject, set_up.finder_of_argument(frame))
 
     def publish(self, **values: Any) -> None:
-        """Adds them to the present step's result. They replace values of the same names."""
-        self._values |= values
+        """Adds copies to the present step's result. They replace values of the same names."""
+        if self._has_ended:
+            print(f"lockstep: no step is left to publish {', '.join(values)}", file=sys.stderr)
+        elif "step" in values and values.pop("step") != self._step:
+            raise ProgramError("a result's `step` is that of the loop: publish another name")
+        self._values |= copy.deepcopy(values)
 
     def made_anew(self, value: Any) -> Any:
         """Says in the set-up that this object need not be saved. Returns it."""
@@ -164,14 +171,17 @@ class Driver:
         self._look()
         engine.settle()
         while step := rank.begin_step():
+            self._step = step.number
             try:
                 yield step.number
             except GeneratorExit:
+                self._has_ended = True
                 if set_up.is_breaking(frame):
                     self._break_off(step, variables)
                 raise
             self._save(step, variables)
             rank.end_step()
+        self._has_ended = True
 
     def _restore(self, variables: Variables) -> None:
         engine, written, saved = self._engine, self._written, self._rank.restored
@@ -199,13 +209,15 @@ class Driver:
     def _look(self) -> Sight | None:
         """Refuses an analysis that does not suit the atoms."""
         if sight := self._engine.sight():
-            self._engine.needs = self._analyses.of(sight.first).needs
+            analysis = self._analyses.of(sight.first)
+            self._engine.needs, self._engine.follows_atoms = analysis.needs, analysis.follows_atoms
         return sight
 
     def _save(self, step: lockstep.RankStep, variables: Variables) -> None:
         engine, sight = self._engine, self._look()
         step.save(SIGHT, msgspec.json.encode(sight))
         step.save(VALUES, engine.values() | self._values)
+        step.save(OWN_NAMES, sorted(self._values))
         self._values = {}
         for name, array in (engine.arrays() if sight else {}).items():
             step.save(name, array)

@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+import re
 from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -40,6 +41,8 @@ def for_ase(
     """`arrays` are those of `atoms.arrays` that the analysis may name."""
     if not importlib.util.find_spec("ase"):
         raise ProgramError("this program needs ASE: pip install ase")
+    if _numbers_of(found := importlib.import_module("ase").__version__) < (3, 23):
+        raise ProgramError(f"a driver needs ASE 3.23 or later, not {found}: pip install -U ase")
     from lockstep.apps.drivers.with_ase import Ase
 
     inputs = _inputs(files)
@@ -98,6 +101,10 @@ def _program(
         remedies=_REMEDIES,
         identity={"drivers format": "1", "engine": engine, **set_up.identity(main)},
     )
+
+
+def _numbers_of(version: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", version)))
 
 
 def _inputs(files: Files) -> dict[str, Path]:

@@ -6,23 +6,31 @@ them, and the user's functions are loaded beforehand.
 
 import dataclasses
 from collections.abc import Container, Mapping
-from typing import Any
+from typing import Any, cast
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis, AnalysisSettings, steered
 from lockstep.apps.analysis.custom import Workshop
+from lockstep.apps.analysis.materials import reference
+from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.history import History
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.lammps.system import renumbering
 from lockstep.apps.lammps.system.atoms import Box
 from lockstep.apps.lammps.system.sample import Sample
 
 SIGHT, VALUES = "sight", "values"
+OWN_NAMES = "own names"
+"""Those of the values that the driver itself has published."""
+STAYERS = "stayers"
+"""The ids that still name the same atoms, in a step in which a new atom has got a used one."""
 SAVED = (snapshot.VELOCITIES, snapshot.FORCES, snapshot.ENERGIES)
 
 
@@ -85,6 +93,10 @@ _OF_TYPES = ("type", "radius", "type_colours", "bond_radius", "longest_bond")
 
 
 class _Analysis(Analysis):
+    @property
+    def follows_atoms(self) -> bool:
+        return self._settings.msd or self.has_reference or "displacement" in self.needs
+
     def refusal_of(self, steering: Mapping[str, Any]) -> str | None:
         try:
             super().steered(steering)
@@ -95,6 +107,44 @@ class _Analysis(Analysis):
     def steered(self, steering: Mapping[str, Any]) -> Analysis:
         """A change that does not suit the atoms shows only now, and must not end the run."""
         return self if self.refusal_of(steering) else super().steered(steering)
+
+
+class _DriversStep:
+    """It forgets the atoms whose ids others have got, and leaves the driver its own names."""
+
+    def __init__(self, step: lockstep.AnalysisStep, analysis: _Analysis) -> None:
+        self._step, self._carried = step, dict[str, Any]()
+        self._taken = step.snapshot(OWN_NAMES).value if OWN_NAMES in step.names else []
+        if STAYERS in step.names and analysis.follows_atoms:
+            pairs = step.broadcast(as_pairs(step.snapshot(STAYERS)))
+            origins = renumbering.renumber(carried_origins(step), pairs)
+            self._carried = {ORIGINS: origins, CHANGES: None}
+            if analysis.has_reference:
+                ids = step.carried(reference.PRESENT_IDS)
+                self._carried[reference.PRESENT_IDS] = renumbering.present_ids(ids, pairs)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._step, name)
+
+    def carried(self, name: str) -> Any:
+        return self._carried[name] if name in self._carried else self._step.carried(name)
+
+    def publish(self, name: str, block: Any) -> None:
+        if name not in self._taken:
+            self._step.publish(name, block)
+
+    def publish_all(self, block: Any) -> None:
+        self._step.publish_all(leave_out(block, self._taken) if self._taken else block)
+
+
+@lockstep.task
+def as_pairs(ids: Any) -> Any:
+    return np.stack([ids, ids])
+
+
+@lockstep.task
+def leave_out(values: Mapping[str, Any], names: list[str]) -> dict[str, Any]:
+    return {name: each for name, each in values.items() if name not in names}
 
 
 class Analyses:
@@ -114,6 +164,7 @@ class Analyses:
         step.publish_all(step.snapshot(VALUES).value)
         if sight := sight_in(step.snapshot(SIGHT).value):
             analysis = self.of(sight.first)
+            step = cast(lockstep.AnalysisStep, _DriversStep(step, analysis))
             if step.steering and (refusal := analysis.refusal_of(step.steering)):
                 step.publish("not_steered", refusal)
             if self._settings.msd and not sight.first.is_followed:

@@ -88,7 +88,7 @@ class Variables:
         self.is_setting_up = False
 
     def save(self) -> bytes:
-        deleted = sorted(self._first_names - self._frame.f_locals.keys())
+        deleted = sorted(self._first_names - {*self._frame.f_locals})
         if deleted and _LOOKING & {*self._frame.f_code.co_names}:
             raise ProgramError(f"a resume would bring `{deleted[0]}` back: set it to None instead")
         self._dump(output := io.BytesIO())
@@ -96,7 +96,7 @@ class Variables:
 
     def _dump(self, output: io.BytesIO) -> "_Pickler":
         pickler = (_SharingPickler if self.shared else _Pickler)(output, self)
-        named = self.changed(self._frame, self._frame.f_locals, is_place)
+        named = self.changed(self._frame, dict(self._frame.f_locals), is_place)
         roots = [*sorted(named.items()), *self.globals_of(self._frame.f_code, self.globals).items()]
         pickler.dump((_random_states(), len(named), len(roots), len(self.shared)))
         for self._variable, value in roots:
@@ -136,7 +136,7 @@ class Variables:
             if value is None:
                 del os.environ[name]
         self.globals.update(roots[own:])
-        self._frame.f_locals.update(roots[:own])
+        self._frame.f_locals.update(dict(roots[:own]))
         if sys.version_info < (3, 13):
             ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(self._frame), 0)
         _set_random_states(*states)

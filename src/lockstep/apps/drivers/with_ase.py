@@ -1,9 +1,9 @@
 """Watches the atoms of an ASE driver, and looks after its calculators."""
 
 import contextlib
-import functools
 import gc
 import os
+import pickle
 import socket
 import subprocess
 import sys
@@ -15,8 +15,8 @@ import numpy as np
 import threadpoolctl
 from ase import Atoms, units
 from ase.calculators.calculator import BaseCalculator, compare_atoms
+from ase.calculators.singlepoint import SinglePointCalculator
 from ase.data import chemical_symbols
-from ase.geometry import wrap_positions
 from ase.md.md import MolecularDynamics
 
 import lockstep
@@ -24,7 +24,7 @@ from lockstep import ProgramError
 from lockstep.apps.analysis.measures.shells import find_gap
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import UPRIGHT, is_tilt
-from lockstep.apps.drivers import processes
+from lockstep.apps.drivers import following, processes
 from lockstep.apps.drivers.loop import Engine
 from lockstep.apps.drivers.shared import parts_of
 from lockstep.apps.drivers.sights import First, Sight
@@ -34,17 +34,22 @@ from lockstep.apps.lammps.system.sample import Sample
 
 _PS = 1000 * units.fs
 _VACUUM = 2.5  # Å, around atoms that have no cell.
-_MOVE_MAX = 0.5  # Å. An atom that has no other so near has gone.
 _NOISE_MAX = 0.01  # eV/Å. A self-consistent field that starts afresh changes the forces by less.
 _THREADED = ("OMP", "OPENBLAS", "MKL", "BLIS")
+_GETTERS = {
+    "energy": "get_potential_energy",
+    "energies": "get_potential_energies",
+    "forces": "get_forces",
+    "stress": "get_stress",
+}
 
 
 class _Course(msgspec.Struct):
-    """What is known of the atoms, as of the latest timestep."""
+    """What is known of the atoms, as of the latest snapshot."""
 
     ids: Any
     positions: Any
-    laps: Any  # That the driver has taken off them, as `Atoms.wrap` does.
+    laps: Any
     last_id: int
     timestep: int = 0
     time: float = 0.0
@@ -64,23 +69,11 @@ class Ase(Engine):
         if not isinstance(subject, Atoms):
             raise ProgramError(f"driver.steps() takes the Atoms to watch, not {subject!r:.80}")
         self._latest, self._find, count = subject, find, len(subject)
-        self._followed = subject, subject.positions
-        laps = np.zeros((count, 3), np.int32)
-        self._course = _Course(np.arange(1, count + 1), subject.positions.copy(), laps, count)
+        self._trail = following.begun(subject)._replace(ids=np.arange(1, count + 1))
+        self._course = _Course(self._trail.ids, self._trail.positions, self._trail.laps, count)
+        following.give(subject, self._trail)
+        following.watch(self._follow, self._count)
         self._set_threads()
-        base: Any = next(e for e in MolecularDynamics.__mro__ if "call_observers" in vars(e))
-        call_observers = base.call_observers
-
-        @functools.wraps(call_observers)
-        def after_timestep(dynamics: Any) -> None:
-            if dynamics.nsteps and getattr(dynamics.atoms, "atoms", dynamics.atoms) is self._atoms:
-                self._course.timestep += 1
-                is_md = isinstance(dynamics, MolecularDynamics)
-                self._course.time += dynamics.dt / _PS if is_md else 0
-                self._follow()
-            call_observers(dynamics)
-
-        base.call_observers = after_timestep
 
     @property
     def _atoms(self) -> Any:
@@ -94,8 +87,9 @@ class Ase(Engine):
         ]
 
     def sight(self) -> Sight | None:
-        self._follow()
         atoms, course = self._atoms, self._course
+        self._follow(atoms)
+        self._number(atoms)
         if not len(atoms):
             return None
         if not np.isfinite(atoms.positions).all():
@@ -117,7 +111,7 @@ class Ase(Engine):
         return Sight(course.first, self._box, len(atoms), course.timestep, course.time)
 
     def arrays(self) -> dict[str, Any]:
-        atoms, course, turn, results = self._atoms, self._course, self._turn, self._results()
+        atoms, course, turn, results = self._atoms, self._course, self._turn, self._answers()
         positions, laps = self._box.prism.wrap(atoms.positions @ turn, self._box.periodic)
         types = np.zeros(len(chemical_symbols), np.int32)
         types[self._elements] = range(1, len(self._elements) + 1)
@@ -138,7 +132,7 @@ class Ase(Engine):
 
     def values(self) -> dict[str, Any]:
         """It computes nothing, which would change what the calculator does next."""
-        atoms, results, remarks, self._remarks = self._atoms, self._results(), self._remarks, {}
+        atoms, results, remarks, self._remarks = self._atoms, self._answers(), self._remarks, {}
         kinetic = float(atoms.get_kinetic_energy())
         values = {"timestep": self._course.timestep, "time": self._course.time, "atoms": len(atoms)}
         values["kinetic_energy"] = kinetic
@@ -149,9 +143,9 @@ class Ase(Engine):
             values |= {"potential_energy": potential, "total_energy": potential + kinetic}
         if atoms.cell.rank == 3:
             values["volume"] = volume = float(atoms.get_volume())
-            if (stress := results.get("stress")) is not None:
-                trace = np.trace(stress) if np.ndim(stress) == 2 else np.sum(stress[:3])
-                values["pressure"] = float(2 * kinetic / volume - trace) / 3 / units.bar
+            if "stress" in results:
+                values["pressure"] = float(2 * kinetic / volume - results["stress"][:3].sum()) / 3
+                values["pressure"] /= units.bar
         return values | remarks
 
     def state(self) -> dict[str, Any]:
@@ -163,7 +157,9 @@ class Ase(Engine):
 
     def go_on(self) -> None:
         """A calculator that could not be saved must still give the saved forces."""
-        self._followed = self._atoms, self._atoms.positions
+        atoms, course = self._atoms, self._course
+        self._trail = following.begun(atoms)._replace(ids=course.ids, laps=course.laps)
+        following.give(atoms, self._trail)
         if self._forces is None:
             return
         change = float(np.abs(self._atoms.get_forces(apply_constraint=False) - self._forces).max())
@@ -192,45 +188,43 @@ class Ase(Engine):
         is_current = hasattr(calculator, "check_state") and not _has_moved(self._atoms)
         return getattr(calculator, "results", {}) if is_current else {}
 
-    def _follow(self) -> None:
-        """Atoms keep their ids when others come or go, and their paths when they are wrapped."""
-        atoms, course = self._atoms, self._course
-        (known, rows), self._followed = self._followed, (atoms, atoms.positions)
-        if len(atoms) != len(course.ids) or (atoms is known and atoms.positions is not rows):
-            self._match()
-        elif atoms is not known and not np.allclose(
-            atoms.positions, course.positions, 0, _MOVE_MAX
-        ):
-            self._match(only_if_sorted=True)
-        if atoms.pbc.any() and len(atoms):
-            moves, cell = course.positions - atoms.positions, atoms.cell
-            if np.abs(moves).max() > 0.25 * np.abs(cell.array).max(axis=1)[atoms.pbc].min():
-                laps = np.nan_to_num(cell.scaled_positions(moves)).round() * atoms.pbc
-                course.laps = course.laps + laps.astype(np.int32)
-        course.positions = atoms.positions.copy()
+    def _answers(self) -> Mapping[str, Any]:
+        """What ASE makes of those results under the constraints, which it asks as copies."""
+        results = {n: e for n, e in self._results().items() if n in _GETTERS and e is not None}
+        try:
+            atoms = self._atoms.copy()
+        except (TypeError, pickle.PicklingError):
+            return {}
+        atoms.calc, found = SinglePointCalculator(atoms, **results), {}
+        for name in results:
+            with contextlib.suppress(RuntimeError):  # A constraint has not converged.
+                found[name] = getattr(atoms, _GETTERS[name])()
+        return found
 
-    def _match(self, only_if_sorted: bool = False) -> None:
-        """Each is the one that was nearest, a timestep ago."""
-        from scipy.spatial import KDTree
+    def _follow(self, moved: Any) -> None:
+        if (atoms := getattr(moved, "atoms", moved)) is self._atoms:  # Also within a filter.
+            self._trail = following.trail_of(atoms, self._trail) or self._trail
+        else:
+            following.trail_of(atoms)
 
-        course, positions = self._course, self._atoms.positions
-        rows = np.full(len(positions), -1)
-        if len(positions) and len(course.ids):
-            cell, periodic = self._atoms.cell, self._atoms.pbc
-            now, then = (wrap_positions(e, cell, periodic) for e in (positions, course.positions))
-            gaps, nearest = KDTree(now).query(then)
-            for old in np.argsort(-gaps):
-                rows[nearest[old]] = old if gaps[old] < _MOVE_MAX else rows[nearest[old]]
-        old, count = rows >= 0, int((rows < 0).sum())
-        if count and only_if_sorted:
-            return
-        ids, before = np.empty(len(rows), np.int64), positions.copy()
-        laps = np.zeros((len(rows), 3), np.int32)
-        ids[~old] = course.last_id + 1 + np.arange(count)
-        for new, known in ((ids, course.ids), (before, course.positions), (laps, course.laps)):
-            new[old] = known[rows[old]]
-        course.ids, course.positions, course.laps = ids, before, laps
-        course.last_id += count
+    def _count(self, dynamics: Any) -> None:
+        self._follow(dynamics.atoms)
+        if getattr(dynamics.atoms, "atoms", dynamics.atoms) is self._latest:
+            self._course.timestep += 1
+            self._course.time += dynamics.dt / _PS if isinstance(dynamics, MolecularDynamics) else 0
+
+    def _number(self, atoms: Any) -> None:
+        """An atom is new unless it is the first with an id of the last snapshot."""
+        course, ids = self._course, self._trail.ids
+        if ids is not course.ids:
+            is_old = np.zeros(len(ids), bool)
+            is_old[np.unique(ids, return_index=True)[1]] = True
+            is_old &= np.isin(ids, course.ids)
+            ids = np.where(is_old, ids, course.last_id + np.cumsum(~is_old))
+            course.last_id += int((~is_old).sum())
+        self._trail = self._trail._replace(ids=ids, removed=None)
+        course.ids, course.laps, course.positions = self._trail[:3]
+        following.give(atoms, self._trail)
 
     def _set_threads(self) -> None:
         threadpoolctl.threadpool_limits(self._threads)

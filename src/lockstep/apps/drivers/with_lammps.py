@@ -1,9 +1,11 @@
 """Gives a driver a LAMMPS whose memory is saved with each step, as a script's is."""
 
+import contextlib
 import ctypes
 import functools
 import itertools
 import os
+import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from pathlib import Path
@@ -18,19 +20,20 @@ from lockstep.apps.analysis.quantities import unknown
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.drivers.lammps_files import FilesInPlace
 from lockstep.apps.drivers.loop import Driver, Engine
-from lockstep.apps.drivers.sights import Analyses, First, Sight
+from lockstep.apps.drivers.sights import STAYERS, Analyses, First, Sight
 from lockstep.apps.drivers.variables import Reduced
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.driver.past import Past
 from lockstep.apps.lammps.image import ranks
-from lockstep.apps.lammps.system import atoms, per_atom
+from lockstep.apps.lammps.system import atoms, newcomers, per_atom, whole_state
 from lockstep.apps.lammps.system.boxes import BoxWatch
 from lockstep.apps.lammps.system.sample import Sample
 from lockstep.apps.lammps.text import script
 
 _POINTER: Any = ctypes.POINTER(ctypes.c_int).__mro__[1]
 _READING = ("read_", "molecule", "pair_coeff")
+_ADDING = ("create_atoms", "read_data", "replicate")
 _SOURCE = "the driver's commands"
 
 
@@ -41,6 +44,8 @@ class _Kept(msgspec.Struct):
     upheavals: tuple[int, ...] = ()  # As of the end of step 0.
     first: First | None = None
     is_open: bool = False
+    highest_id: int = 0  # In any snapshot.
+    fixes: dict[str, str] = {}  # Their styles, by their names.
 
 
 class Lammps(Engine):
@@ -49,7 +54,7 @@ class Lammps(Engine):
         assert isinstance(instance.files, FilesInPlace)
         self._instance, self._files, self._kept = instance, instance.files, _Kept(Cursor([]))
         self._feeder = _Feeder(instance, self._kept.cursor, ())
-        self._feeder.plugins = image.installed_plugins()
+        self._feeder.plugins, self._feeder.used_again = image.installed_plugins(), []
         self._given: Any = None  # What the driver holds, also after it has closed and opened it.
 
     def open(self, arguments: Sequence[str]) -> Any:
@@ -62,8 +67,8 @@ class Lammps(Engine):
         has_screen = any(key in ("-screen", "-sc") for key, _ in pairs)
         self._instance.start([*map(str, arguments), *["-screen", "none"] * (not has_screen)])
         history = self._kept.cursor.boxes.history
-        history = msgspec.structs.replace(history, renumberings=history.renumberings + 1)
-        self._kept.cursor, self._kept.is_open = Cursor([], boxes=BoxWatch(history)), True
+        boxes = BoxWatch(msgspec.structs.replace(history, renumberings=history.renumberings + 1))
+        self._kept.cursor, self._kept.is_open, self._kept.fixes = Cursor([], boxes=boxes), True, {}
         self._attach()
         return self._given
 
@@ -82,6 +87,7 @@ class Lammps(Engine):
         sample = msgspec.structs.replace(first.sample, masses=masses)
         is_followed = self._kept.upheavals in ((), self._upheavals)
         self._kept.first = first = First(sample, first.atoms, names, is_followed)
+        self._kept.highest_id = max(self._kept.highest_id, _highest_id(lammps))
         x, y, z = lammps.extract_global("procgrid") or (ranks.count(), 1, 1)
         now = self._instance.timestep, atoms.read_time(lammps)
         return Sight(
@@ -91,10 +97,16 @@ class Lammps(Engine):
     def arrays(self) -> dict[str, Any]:
         lammps, wanted = self._instance.lammps, per_atom.among(self.needs)
         found = atoms.read_atoms(lammps, atoms.read_box(lammps))
-        blocks = dict(zip(atoms.EXPORTED, found, strict=True)) | atoms.read_more(lammps)
+        blocks: dict[str, Any] = dict(zip(atoms.EXPORTED, found, strict=True))
+        blocks |= atoms.read_more(lammps)
         blocks[snapshot.ENERGIES] = atoms.read_energies(lammps)
         span = image.Span(*[self._instance.timestep] * 4)
         blocks |= per_atom.read(self._instance, [snapshot.FORCES, *wanted], span, ())
+        used, self._feeder.used_again = ranks.broadcast(self._feeder.used_again), []
+        if used:
+            blocks[STAYERS] = np.setdiff1d(atoms.read_all(lammps, "id"), used).astype(np.int64)
+        with contextlib.chdir(self._files.private):
+            blocks[whole_state.BLOCK] = whole_state.read(self._instance, ())
         return blocks | {name: unknown(blocks["ids"], name) for name in {*wanted} - {*blocks}}
 
     def values(self) -> dict[str, Any]:
@@ -118,6 +130,8 @@ class Lammps(Engine):
 
     def restore(self, saved: Mapping[str, Any]) -> None:
         self._kept = msgspec.msgpack.decode(saved["kept"], type=_Kept)
+        if self._kept.first and not self._kept.highest_id:  # 0.10.0 noted no fixes and no ids.
+            self._kept.fixes, self._kept.highest_id = {"": "gcmc"}, sys.maxsize
         if self._kept.is_open:
             self._instance.load(image.Image(saved["pages"], saved["contents"]))
             self._instance.begin_step()
@@ -190,7 +204,8 @@ class Lammps(Engine):
         if not self._kept.is_open:
             raise ProgramError("the driver has closed its LAMMPS")
         cursor, feeder = self._kept.cursor, self._feeder
-        feeder.cursor, feeder.needs = cursor, self.needs
+        feeder.cursor, feeder.needs, feeder.follows_atoms = cursor, self.needs, self.follows_atoms
+        feeder.highest_id, feeder.fixes = self._kept.highest_id, self._kept.fixes
         cursor.past = Past({_SOURCE: lines}, files=[_SOURCE])  # No edit will ask for it.
         cursor.pending, cursor.loops, cursor.run = [lines[::-1]], [], None
         while run := feeder.advance():
@@ -199,6 +214,24 @@ class Lammps(Engine):
 
 class _Feeder(Interpreter):
     needs: Set[str] = set()
+    highest_id = 0
+    follows_atoms = False
+    fixes: dict[str, str]
+    used_again: list[int]  # Ids, in the present step. Only the first rank has them.
+
+    def run(self, timesteps: int, prints_thermo: bool = False) -> None:
+        features = [f"fix {style}" for style in self.fixes.values() if self.highest_id]
+        with newcomers.watched(self.instance, features, self.follows_atoms) as watch:
+            super().run(timesteps, prints_thermo)
+        if watch.stayers is not None:
+            self._note_newcomers(watch.stayers)
+
+    def _note_newcomers(self, stayers: Any) -> None:
+        """LAMMPS gives a new atom the highest id plus one, which a removed atom may have had."""
+        come = np.setdiff1d(atoms.read_all(self.lammps, "id"), stayers)
+        if ranks.anywhere(bool(len(used := come[come <= self.highest_id]))):
+            self.cursor.boxes.note_additions()
+            self.used_again += used.tolist()
 
     def ask_for_energies(self, timestep: int) -> None:
         """Only if the analysis uses them, since a driver may do many short runs."""
@@ -214,7 +247,15 @@ class _Feeder(Interpreter):
     def execute(self, words: list[str]) -> None:
         if words[0].startswith(_READING):
             cast(FilesInPlace, self.instance.files).look_again()
+        may_add = self.highest_id and words[0] in _ADDING and self.cursor.boxes.has_run
+        before = atoms.read_all(self.lammps, "id") if may_add else None
         super().execute(words)
+        if before is not None:
+            self._note_newcomers(before)
+        if words[0] == "fix":
+            self.fixes[words[1]] = words[3]
+        elif words[0] == "unfix":
+            self.fixes.pop(words[1], None)
 
     def read(self, name: str) -> list[script.Line]:
         cast(FilesInPlace, self.instance.files).look_again()
@@ -243,6 +284,11 @@ def drive(
         os.chdir(home)
         ranks.when_torn = lambda message: rank.finish(functools.partial(_fail, message))
         LammpsDriver(Lammps(rank, instance), analyses).run(main, inputs)
+
+
+def _highest_id(lammps: Any) -> int:
+    own = int(atoms.read(lammps, "id").max(initial=0))
+    return int(max(ranks.broadcast(ranks.gather(own))))
 
 
 @functools.lru_cache(64)
