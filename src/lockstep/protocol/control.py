@@ -104,6 +104,7 @@ class Meter(Struct, frozen=True, array_like=True):
     compared: int = 0  # It was found to compute like its peers, after all steps before this.
     peak_bytes: int = 0  # The most that this attempt's blocks took, and its processes' own memory.
     unrepeatable: list[str] = []  # Those that it has found, and that its record lacks.
+    suspicions: "list[Suspicion]" = []
 
 
 class Search(Struct, frozen=True, array_like=True):
@@ -288,6 +289,13 @@ class Disagreement(Message, frozen=True):
     outvoted: bool  # Otherwise they differ from each other, and no side has a majority.
     is_steady: bool  # They never agreed in between.
     agreed_before: int | None = None  # The least of their `Signature.agreed_before`, for a task.
+
+
+class Suspicion(Struct, frozen=True, array_like=True):
+    """A vote that is still going on. It holds `step` back, and its votes so far say `found`."""
+
+    step: int
+    found: Disagreement
 
 
 class Thrift(IntEnum):

@@ -75,6 +75,7 @@ class Meters:
             run.sampling.compared,
             peak_bytes,
             run.sampling.untold(record),
+            attempt.comparisons.suspicions(),
         )
         return Meter(*figures, self.spent(run, runs, now), *more)
 

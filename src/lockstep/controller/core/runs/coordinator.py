@@ -552,6 +552,7 @@ class Coordinator:
         self, record: RunRecord, now: float, done: Callable[[float], None] = lambda now: None
     ) -> None:
         totals = self.accounts.totals(now) if self.record.phase.active else record.totals
+        record = doubts.unsettled(self.record, record, self.accounts.meters)
         record = structs.replace(
             search.with_restarts(self.record, record),
             format=RECORD_FORMAT,

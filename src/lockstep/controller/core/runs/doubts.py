@@ -32,6 +32,15 @@ def noted(found: Disagreement, record: RunRecord) -> RunRecord:
     return structs.replace(record, doubts=(*record.doubts, doubt))
 
 
+def unsettled(old: RunRecord, record: RunRecord, meters: Mapping[str, Meter]) -> RunRecord:
+    """Machines that differ when their attempt ends may never meet again, so that opens a doubt."""
+    if old.phase.active and not (record.phase.active and record.generation == old.generation):
+        for each in (each for meter in meters.values() for each in meter.suspicions):
+            if max(each.step, 0) > record.published:
+                record = noted(each.found, record)
+    return record
+
+
 def closed(record: RunRecord) -> RunRecord:
     """As a recovery ends: the outvoted nodes have no part in any later step."""
     ended = (

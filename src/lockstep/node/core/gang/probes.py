@@ -13,7 +13,7 @@ import msgspec
 
 from lockstep.node.core.gang.schedule import Order
 from lockstep.node.core.stealing.sampling import Sampling
-from lockstep.protocol.control import Disagreement
+from lockstep.protocol.control import Broken, Disagreement
 from lockstep.protocol.gang import Probed
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import Fence
@@ -41,7 +41,7 @@ class Probes:
         here: str,
         sampling: Sampling,
         hold: Callable[[Side, int], Callable[[], None]],
-        found: list[Disagreement],
+        found: list[Disagreement | Broken],
     ) -> None:
         self._here, self._sampling, self._hold, self._found = here, sampling, hold, found
         self._due_in_s = 0.0

@@ -7,7 +7,7 @@ See journal/lab-scale.md and journal/cheaper-recovery.md.
 
 import weakref
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import xxhash
@@ -17,7 +17,7 @@ from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue
 from lockstep.node.core.scheduling.steps import Pipeline
 from lockstep.protocol.graph import START, Blob, Side
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import Call, Usage
+from lockstep.protocol.work import Call, Called, Usage
 
 _COST_MIN_S = 0.005
 _COST_MIN_A_CORE_S = 0.0005  # The agent alone looks tasks up, and must be faster than all cores.
@@ -117,8 +117,13 @@ class Memo:
             lane.predictor.learn(finished.kind, finished.partition, finished.usage.cost_s, nbytes)
         self._steer_notes()
 
-    def finish_some(self, pipelines: Sequence[Pipeline]) -> bool:
-        """Ends ready tasks whose outputs it has. Returns whether it needs another turn."""
+    def finish_some(
+        self, pipelines: Sequence[Pipeline], compare: Callable[[OwnTask, Called], None]
+    ) -> bool:
+        """Ends ready tasks whose outputs it has. Returns whether it needs another turn.
+
+        They are sampled like any others, since the recovery may have ended a vote on them.
+        """
         for lane in (each.lane for each in pipelines) if self._inherited else ():
             if any(self._may_have(item) for *_, item in lane.heap):
                 for item in [lane.pop() for _ in range(len(lane.heap))]:
@@ -133,6 +138,7 @@ class Memo:
             if finished := self._recall(task):
                 self.spared_s += finished.usage.cost_s
                 self.keep(task, finished.outputs, finished.usage)  # Another fault may follow.
+                compare(task, Called(finished.outputs, finished.usage))
                 pipelines[finished.side].finish(task, finished.outputs, finished.usage)
             else:
                 self._seen.add(task)

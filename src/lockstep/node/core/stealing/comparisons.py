@@ -1,7 +1,7 @@
 """Finds a node that computes wrong numbers, by running the same task on several machines.
 
-Nothing of a step is stored while one of its tasks is being compared. A task may be random, so a
-node is called wrong only if it is outvoted many times, and no other ever is.
+Nothing of a step is stored while one of its tasks is being compared, or if an output that it has
+used was outvoted.
 """
 
 import copy
@@ -18,20 +18,20 @@ from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
 from lockstep.node.core.stealing.digests import digest_of, may_hold_objects
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.node.core.stealing.sampling import Sample, Sampling
-from lockstep.protocol.control import Disagreement
+from lockstep.node.core.stealing.votes import Verdict, Votes
+from lockstep.protocol.control import Broken, Disagreement, Suspicion
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.peer import Repeated
 from lockstep.protocol.work import Call, Called
 
 _PANEL = 5  # So two nodes with the same fault do not outvote a sound one.
-_VOTES = 16  # A random task passes for a wrong node once in 30,000 times at worst.
-_TIES = 4
+_MISSES = 3  # In a row. Then a node is not asked again, and its last answer stands.
+_DEAR_TIE_S = 0.1
 _HANDLING_S = 0.002  # Of the two agents.
 _PATIENCE_S, _PATIENCE_TASKS = 5.0, 5
 _MEMORY_SHARE = 1 / 32
 _BYTES_MAX = 1 << 28  # The agent hashes them.
 _ALWAYS_S, _RUN_SHARE = 1.0, 0.01  # A longer task is compared only if the run is long enough.
-_LAST_SHARE = 0.1  # In the last step, since that one comparison vouches for the whole run.
 _LONG_S = 30.0  # Such a task delays no pause, and is random once three machines differ.
 
 
@@ -43,13 +43,13 @@ class _Trial:
     sample: Sample
     cost_s: float
     releases: dict[int, Callable[[], None]]  # By step, what ends its hold.
-    spares: list[str]  # The peers that have not been asked.
+    spares: list[str]  # The nodes that may be asked next.
     digests: dict[str, bytes]  # Of this vote, by node.
-    before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
+    votes: Votes | None = None  # Once they have differed.
+    misses: Counter[str] = field(default_factory=Counter)  # Each node's, since its last answer.
     worked_from: dict[str, int] = field(default_factory=dict)
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
-    votes: int = 0
     may_hold_objects: bool = False
     varies: bool = False  # By its program's word.
     due: float = 0.0
@@ -82,7 +82,7 @@ class Comparisons:
         hold: Callable[[Side, int], Callable[[], None]],
     ) -> None:
         """`hold` keeps back what is made for a step, and returns what lets it go."""
-        self.found: list[Disagreement] = []  # For the run to take.
+        self.found: list[Disagreement | Broken] = []  # For the run to take.
         self._sampling = sampling
         self._reruns = reruns
         self._bytes_max = min(memory_bytes * _MEMORY_SHARE, _BYTES_MAX)
@@ -99,8 +99,17 @@ class Comparisons:
         for trial in [each for each in self._trials.values() if each.asked and each.due < now]:
             late, trial.asked = trial.asked, {}
             self._reruns.cancel(late.values())
-            trial.spares.clear()  # The step has waited long enough.
+            for node in late:
+                self._missed(trial, node)
             self._count(trial)
+
+    def suspicions(self) -> list[Suspicion]:
+        """The leader must know of these, since a fault may end this attempt before the verdict."""
+        return [
+            Suspicion(min(each.releases), self._disagreement(each, each.votes))
+            for each in self._trials.values()
+            if each.votes and each.votes.is_suspicious
+        ]
 
     def hasten(self, guests: Set[StolenTask], is_healing: bool) -> None:
         """Runs a newcomer's long task twice at once. In a row, they would outlast a heal's 30 s."""
@@ -217,8 +226,10 @@ class Comparisons:
         return record.last_step + 1 - task.step if is_pausing else record.spec.steps
 
     def _is_dear(self, task: Item, cost_s: float, steps: int) -> bool:
-        share = _LAST_SHARE if task.step == self._reruns.record.spec.steps - 1 else _RUN_SHARE
-        return cost_s > max(_ALWAYS_S, share * steps * max(cost_s, self._step_s))
+        """Never in the last step, since that one comparison vouches for the whole run."""
+        is_last = task.step == self._reruns.record.spec.steps - 1
+        limit_s = max(_ALWAYS_S, _RUN_SHARE * steps * max(cost_s, self._step_s))
+        return cost_s > limit_s and not is_last
 
     def _is_possible(self) -> bool:
         return bool(self._reruns.peers()) and not self._reruns.record.spec.sleeping
@@ -239,8 +250,11 @@ class Comparisons:
     def _on_answer(self, trial: _Trial, node: str, answer: Repeated) -> None:
         del trial.asked[node]
         trial.varies |= answer.varies
+        if answer.signature is None:
+            self._missed(trial, node)
         # Libraries choose their code by the processor, and the last digits follow.
-        if answer.signature and answer.signature.processor == self._sampling.signature.processor:
+        elif answer.signature.processor == self._sampling.signature.processor:
+            del trial.misses[node]
             trial.digests[node] = answer.digest
             trial.agreed_before[node] = answer.signature.agreed_before
             first = answer.signature.worked_from
@@ -248,56 +262,77 @@ class Comparisons:
         if not trial.asked:
             self._count(trial)
 
+    def _missed(self, trial: _Trial, node: str) -> None:
+        """Its answer is late or lost, or the task has failed there."""
+        trial.misses[node] += 1
+        if trial.misses[node] < _MISSES:
+            trial.spares.append(node)
+
     def _count(self, trial: _Trial) -> None:
-        """Everyone who was asked has answered, or never will."""
-        tally = Counter(trial.digests.values())
-        seems_random = len(tally) == len(trial.digests) and trial.cost_s > _LONG_S
-        lacking = (2 if len(tally) < 2 else 3 if seems_random else _PANEL) - len(trial.digests)
+        """Everyone who was asked has answered, or has missed."""
+        kinds = len({*trial.digests.values()})
+        seems_random = kinds == len(trial.digests) and trial.cost_s > _LONG_S
+        size = _PANEL if trial.votes else 2 if kinds < 2 else 3 if seems_random else _PANEL
+        lacking = size - len(trial.digests)
         if trial.varies:
             self._give_up(trial)
-        elif len(tally) > 1 and trial.may_hold_objects and not trial.call.is_canonical:
+        elif kinds > 1 and trial.may_hold_objects and not trial.call.is_canonical:
             trial.call = structs.replace(trial.call, is_canonical=True)
             nodes, trial.digests = [*trial.digests], {}
             self._ask(trial, nodes)
+        elif self._reruns.here in trial.spares:  # Its own output is the one at stake.
+            trial.spares.remove(self._reruns.here)
+            self._ask(trial, [self._reruns.here])
         elif lacking > 0 and trial.spares:
             nodes, trial.spares = trial.spares[:lacking], trial.spares[lacking:]
             self._ask(trial, nodes)
-        elif len(tally) == 1 and trial.before and tally.keys().isdisjoint(trial.before.values()):
-            self._give_up(trial)  # All have changed their minds.
-        elif len(tally) < 2:
-            if len(trial.digests) > 1 and not (trial.votes or trial.call.is_canonical):
+        elif trial.votes or kinds > 1:
+            self._judge(trial)
+        elif trial.digests and self._reruns.here not in trial.digests:
+            self._discard(trial)
+        else:
+            if len(trial.digests) > 1 and not trial.call.is_canonical:
                 self._sampling.agreed(trial.task.lane.side, trial.name, trial.sample)
             else:
                 trial.sample.is_whole = False
             self._close(trial)
-        else:
-            self._judge(trial, *tally.most_common(1)[0])
 
-    def _judge(self, trial: _Trial, usual: bytes, count: int) -> None:
-        """They differ, and so many have the `usual` digest."""
-        digests, outvoted = trial.digests, self._sampling.outvoted[trial.task.lane.side, trial.name]
-        has_majority = 2 * count > len(digests)
-        odd = frozenset(node for node in digests if digests[node] != usual or not has_majority)
-        steady = digests.keys() - odd if has_majority else odd
-        outvoted[odd] += 1
-        trial.votes += 1
-        wavers = any(trial.before.get(node, digests[node]) != digests[node] for node in steady)
-        # A trial's first vote compares an earlier run with later ones, and a task may read a clock.
-        needed = _VOTES if has_majority or trial.cost_s < 0.1 else _TIES
-        is_proven = trial.votes > 1 and outvoted[odd] >= needed
-        if wavers or len(outvoted) > 1 or (count == 1 and len(digests) > 2):
+    def _judge(self, trial: _Trial) -> None:
+        votes = trial.votes or Votes(self._sampling.outvoted[trial.task.lane.side, trial.name])
+        trial.votes, digests, here = votes, votes.last | trial.digests, self._reruns.here
+        voters = [node for node in digests if trial.misses[node] < _MISSES]
+        verdict = votes.add(digests, trial.cost_s >= _DEAR_TIE_S and len(voters) == len(digests))
+        if verdict is Verdict.RANDOM:
             self._give_up(trial)
-        elif not is_proven:
-            trial.before, trial.digests, trial.spares = digests, {}, []
-            self._ask(trial, [*digests])
-        else:
-            record, is_steady = self._reruns.record, trial.votes == outvoted[odd]
-            since = min(trial.worked_from.get(node, 0) for node in odd)
-            agreed = min(trial.agreed_before.get(node, 0) for node in odd)
-            about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady, agreed)
-            self.found.append(Disagreement(record.id, record.generation, *about))
-            if not has_majority:  # Otherwise the step is held until the recovery.
+        elif verdict is Verdict.OPEN and voters:
+            trial.digests, trial.spares = {}, []
+            self._ask(trial, voters)
+        elif verdict is not Verdict.UNKNOWN:
+            self.found.append(self._disagreement(trial, votes))
+            if not votes.has_majority:  # Otherwise the step is held until the recovery.
                 self._give_up(trial)
+        elif here in votes.first and votes.first[here] == votes.last[here]:
+            trial.sample.is_whole = False
+            self._close(trial)
+        else:
+            self._discard(trial)
+
+    def _disagreement(self, trial: _Trial, votes: Votes) -> Disagreement:
+        """This node's first run is no answer, so its signature may be missing."""
+        record, side, here = self._reruns.record, trial.task.lane.side, self._reruns.here
+        own = self._sampling.signature_for(side, trial.name)
+        worked_from = {here: own.worked_from or 0} | trial.worked_from
+        agreed_before = {here: own.agreed_before} | trial.agreed_before
+        since = min(worked_from[node] for node in votes.odd)
+        agreed = min(agreed_before[node] for node in votes.odd)
+        about = (trial.name, since, votes.has_majority, votes.is_steady, agreed)
+        return Disagreement(record.id, record.generation, tuple(sorted(votes.odd)), *about)
+
+    def _discard(self, trial: _Trial) -> None:
+        """No machine has repeated the output that the step has used, so it stays held."""
+        record, trial.votes = self._reruns.record, None
+        cause = f"could not repeat its own output of task {trial.name}"
+        self.found.append(Broken(record.id, record.generation, cause=cause, is_outside=True))
 
     def _give_up(self, trial: _Trial) -> None:
         self._sampling.leave_out(trial.task.lane.side, trial.name, trial.cost_s > _ALWAYS_S)
