@@ -72,7 +72,7 @@ class Leader:
             case control.Reached(peer=peer):
                 self.membership.reached(node, peer)
             case control.LinkTimed():
-                self._slow_links.on_timed(message, now)
+                self._slow_links.on_timed(message)
 
     def on_closed(self, link: LinkId) -> None:
         self.desk.on_closed(link)
@@ -85,6 +85,7 @@ class Leader:
         self._health.tick(now)
         self._tombstones.tick(now)
         self._usage.tick(now, len(self.registry.open))
+        self._slow_links.tick(self.registry.open, now)
         self.registry.tick(now)
         self.desk.tick(now)
 

@@ -41,6 +41,7 @@ class Case(Struct):
     debt_s: float = 0.0
     term_s: float = 0.0
     left_s: float = 0.0  # Of its probation.
+    least_s: float = 0.0  # The `Symptom.term_s` from which its term has grown.
 
 
 class Health:
@@ -54,14 +55,18 @@ class Health:
         case.debt_s = min(RECOVERY_S, case.debt_s + symptom.cost_s)
         if case.debt_s < RECOVERY_S:
             return
-        case.is_relapse = case.term_s > 0
+        first_s = max(symptom.term_s, min(_TERM_PER_NODE_S * nodes, _FIRST_TERM_MAX_S))
+        self.changes += 1
+        if symptom.term_s < case.least_s:  # A lesser trouble is no relapse of a greater one.
+            if case.left_s >= first_s:
+                return
+            case.term_s = case.left_s = 0.0
+        case.is_relapse, case.least_s = case.term_s > 0, symptom.term_s
         if not case.left_s:
             case.term_s, case.is_grave = min(2 * case.term_s, _TERM_MAX_S), False
         if not case.is_grave:
             case.why, case.is_grave = symptom.why, symptom.is_grave
-        first_s = min(_TERM_PER_NODE_S * nodes, _FIRST_TERM_MAX_S)
-        case.left_s = case.term_s = max(case.term_s, symptom.term_s, first_s)
-        self.changes += 1
+        case.left_s = case.term_s = max(case.term_s, first_s)
 
     def relieve_others(self, node: str, run: str, seconds: float) -> None:
         """What befalls a run on one node speaks for its other nodes."""
