@@ -17,13 +17,35 @@ In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps w
 - **A node has had a part in a step once it runs a task.** The owner takes a held task back, so a newcomer that was caught in time still put a step in doubt.
 - **Periodic samples are enough.** A node of an `md` run of 19 s went wrong after step 3, and no sample fell due. The last step is now compared too.
 - **A task is too costly to compare if few steps are left.** So no task of over 1 s was ever compared in the last step, however long the run. It is now weighed against the whole run.
-  There it may cost a tenth of the run, since 58 of 60 results had been wrong with nothing in doubt. Without any limit, a run of one long task would take twice as long.
+  There it may cost any time, since 58 of 60 results had been wrong with nothing in doubt. A limit of a tenth of the run left runs of under 10 steps unchecked. A run of one long task now takes twice as long.
 
 ## Leads
 
 - Wide tasks and runs on one machine are not compared. Gangs have [a probe](gang-health.md#wrong-numbers).
 - A fault of one core in 32, or a rare one, needs 16 unlucky samples. A rerun on the same row would find it sooner.
 - The run goes on from spoilt state. It could go back to the last kept snapshot before the doubt.
+
+## A vote ends in one of three ways
+
+A vote used to be counted with whatever answers had come. One lost answer made a new pattern, which passed for a random task, or left only the sound machines, which passed for agreement. 110 of 110 steps were then wrong, with exit status 0.
+
+| What happens | Before | Now |
+|---|---|---|
+| An answer is late or lost, before any difference | The step is saved uncompared. | The next machine is asked, and each up to three times. |
+| The same, after a difference | The node is acquitted. | It is asked again. After three misses its last answer stands, and the others go on voting. |
+| The machines agree in a later vote | The step is saved, with the output that was outvoted. | The vote goes on, until 64 in a row have agreed. If the output in use was the odd one, a recovery computes it again, and blames nobody. |
+| One of two machines changes its answer | The task is random. | It is random once both have. A random task does that before the sixteenth difference, except once in 30,000 times. |
+| A recovery or a `cancel` ends the vote | It is forgotten. | Each report carries the open votes, and the leader turns them into doubts. |
+
+Options that we dropped:
+
+- **A doubt after every difference that stays unexplained.** A task with a rare random event, such as one deposition in a thousand calls, looks exactly like one flipped bit. On 512 nodes it would fail nearly every run.
+  Computing the output again is right for the bit. For the rare event it discards that event in the sampled tasks, which are under 1% of a long run's. We took that over saving a number that was seen to be wrong.
+- **Dropping a silent machine from the panel.** Three machines then tie, and a tie only opens a doubt, although the third has already judged.
+- **Asking for ever.** A node whose workers always die would hold the step for as long as it stays in the run.
+- **16 calm votes.** A task that differs in 3 calls of 100 is calm for so long in one trial of eleven, and each costs a recovery. With 64 it is one in 17,000.
+
+What remains: two machines that each err only at times pass for a random task. A sample on which the suspect happens to be right shows nothing.
 
 ## A hold for earlier steps too
 

@@ -96,7 +96,7 @@ def test_an_output_that_nobody_can_repeat_is_computed_again(nodes):
 
 def test_an_output_that_was_kept_through_a_recovery_is_compared():
     story = Vote(4)
-    story.ail(1, then="errs")
+    story.ail(1, "errs")  # So no other node's sample can hold the step.
     story.reach_vote()
     story.network.kernel.spawn(faults.kill_node(story, 1, story.hosts[3]))
     story.reach(3)
