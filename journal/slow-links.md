@@ -46,3 +46,7 @@ Those timings had also moved the draws of a simulated story, in which the queue 
 ## Open
 
 When its term ends, the node gets partitions again without a timing. If its link is still slow, that costs some steps and a recovery, and the term doubles.
+
+## On separate machines
+
+The question: does the lab's job run on 518 nodes of 74 machines without a sound link being accused, and how near does any come to it? One machine cannot answer that, since its links have no noise of their own, and the simulation's noise is our guess.
