@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from lockstep.node.core import events
 from tests.simulation import faults, network
 from tests.simulation.test_gangs import GangStory
 from tests.simulation.test_sick_nodes import membership, running, steps_in, survey
@@ -66,6 +67,14 @@ def test_links_that_are_busy_for_a_part_of_each_step_accuse_nobody(throttle, bus
 
     throttle(story, is_busy, rate=2e6)
     story.reach(12)
+    assert not (survey(story) or story.record.totals.recoveries)
+
+
+def test_a_link_that_its_own_traffic_fills_for_whole_steps_is_not_slow(throttle, monkeypatch):
+    story = GangStory(6, 12, (5, 0.1), steps=9, state_bytes=1000, ranks_max=99, waits=0.6)
+    throttle(story, lambda *pair: story.hosts[2].machine in pair, rate=2e6)  # What is left of it.
+    monkeypatch.setattr(events.Tick, "traffic", property(lambda _: 20e6, lambda *_: None))
+    story.reach(7)
     assert not (survey(story) or story.record.totals.recoveries)
 
 

@@ -17,7 +17,7 @@ from msgspec import structs
 from lockstep import beats, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
-from lockstep.linux import cpus, landlock, oom, syscalls
+from lockstep.linux import cpus, landlock, oom, syscalls, traffic
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
@@ -93,6 +93,7 @@ class Agent:
         self._pools: dict[str, Pool] = {}
         self._private_bytes: dict[str, int] = {}
         self._oom_kills = oom.Kills()
+        self._traffic = traffic.Traffic()
         self._is_ending = False
 
     async def run(self) -> None:
@@ -120,7 +121,7 @@ class Agent:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
                     used = (memory_bytes, self._services_cpu_s(), self._private_bytes)
-                    tick = events.Tick(*used, self._oom_kills.count)
+                    tick = events.Tick(*used, self._oom_kills.count, self._traffic.rate(now))
                     for pool in self._pools.values():
                         tick.suspended_s |= pool.suspended_s()
                     self._node.handle(tick, now)

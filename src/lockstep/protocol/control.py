@@ -105,6 +105,7 @@ class Meter(Struct, frozen=True, array_like=True):
     peak_bytes: int = 0  # The most that this attempt's blocks took, and its processes' own memory.
     unrepeatable: list[str] = []  # Those that it has found, and that its record lacks.
     suspicions: "list[Suspicion]" = []
+    traffic: float = 0.0  # The bytes a second that its machine's link carries each way, for anyone.
 
 
 class Search(Struct, frozen=True, array_like=True):

@@ -15,6 +15,7 @@ class Tick:
     services_cpu_s: Amounts = ()  # Since the node started.
     private_bytes: dict[str, int] = field(default_factory=dict)  # By run: of its processes.
     oom_kills: int = 0
+    traffic: float = 0.0  # In bytes a second, each way, on the machine's link.
     # By run and row: for how long its present request has been suspended.
     suspended_s: dict[tuple[str, int], float] = field(default_factory=dict)
 

@@ -76,6 +76,7 @@ class Meters:
             peak_bytes,
             run.sampling.untold(record),
             attempt.comparisons.suspicions(),
+            self.measured.traffic,
         )
         return Meter(*figures, self.spent(run, runs, now), *more)
 

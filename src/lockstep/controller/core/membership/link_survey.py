@@ -1,9 +1,9 @@
 """Finds which of some machines have slow links. See journal/slow-links.md.
 
-Other traffic can only slow a timing down, so a link counts by its best one. Both ends of a slow
-path look alike, so each timing has a control: at the same moment, another machine times the same
-helper. Helpers change in each round, and the rounds are spread over a step, so that a link which
-is busy for a part of each step shows its speed in the rest.
+A link counts by the most that it carries during the survey: in a timing if it is idle, and in its
+machine's own traffic if it is busy. Both ends of a slow path look alike, so each timing has a
+control: at the same moment, another machine times the same helper. Helpers change in each round,
+and the rounds are spread over a step.
 """
 
 import itertools
@@ -47,8 +47,12 @@ class LinkSurvey:
     def on_timed(self, timed: LinkTimed) -> None:
         if (ends := self._asked.pop(timed.number, None)) and timed.rate is not None:
             self._rates[timed.number] = timed.rate
-            for machine in (self._membership.nodes[name].member.machine for name in ends):
-                self._best[machine] = max(self._best[machine], timed.rate)
+            for name in ends:
+                self.on_carried(name, timed.rate)
+
+    def on_carried(self, node: str, rate: float) -> None:
+        machine = self._membership.nodes[node].member.machine
+        self._best[machine] = max(self._best[machine], rate)
 
     def verdict(self, now: float) -> list[str] | None:
         """The nodes of all slow machines, or None while the survey goes on."""

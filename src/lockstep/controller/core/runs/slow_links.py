@@ -70,6 +70,8 @@ class SlowLinks:
         self._numbers = itertools.count()
 
     def on_meter(self, node: str, meter: Meter, record: RunRecord, now: float) -> None:
+        if self._survey:
+            self._survey.on_carried(node, meter.traffic)
         if record.phase is not Phase.RUNNING or meter.spent is None:
             return
         core_s, cores = meter.spent.core_s, self._membership.nodes[node].cores
