@@ -58,7 +58,7 @@ The same number of atoms under ACE, from a lattice, with two timesteps, a frame 
 
 A node at 8 Mbit/s was set aside only after 18 s, and two other recoveries. **That was luck.** Ranks tell their waits when their step ends, and this one would have taken minutes. A link happened to break, which ended it.
 I first blamed the rest of 20 s between a node's timings. Afterwards the run had 1.04 of the speed that three machines gave, in one pair.
-[Counting a late step as a wait](slow-links.md#late-steps) mends it, but is not in the product. The second set of 32 ran with that change, and with the stranger's below.
+[A survey in late steps](slow-links.md#the-survey) mends it. The second set of 32 ran with a first form of that, and with the stranger's below.
 
 ## A stranger
 
@@ -79,5 +79,5 @@ Saving the logs of a run on 2 of 32 nodes took 60 s. All nodes are asked in turn
 
 ## Leads
 
-- **A sound link can be accused.** On the 32, a node was set aside for its link in four of 18 runs, which once cost 18 s. One machine was caught twice and seems to have been slow, but another's leaving gained nothing. On four machines, sound links gave the echo only 10 to 33 MB/s, and the limit is 16. A second trial before the verdict might do.
+- **A sound link can be accused.** On the 32, a node was set aside for its link in four of 18 runs, which once cost 18 s. One machine was caught twice and seems to have been slow, but another's leaving gained nothing. On four machines, sound links gave the echo only 10 to 33 MB/s, and the limit is 16. [The survey](slow-links.md#on-separate-machines) has replaced that trial.
 - The status says that the ranks' shares are small or uneven, and not that they wait for the network.

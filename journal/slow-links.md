@@ -3,6 +3,7 @@
 ## The problem
 
 One node's link fell to 8 Mbit/s, and its runs kept a fifth of their speed for good. The rule for [disks](node-health.md) does not carry over: mates send to each other, so both ends of the slow path look alike.
+The opposite mistake is worse. The first design set 100 of 518 sound nodes aside in five minutes, each with a recovery, and the lab's job made four steps.
 
 ## Options
 
@@ -10,43 +11,49 @@ One node's link fell to 8 Mbit/s, and its runs kept a fifth of their speed for g
 |---|---|
 | Each vault reports its rate to each peer | A vault has one peer, its mate. And a gang's halos, which suffer most, pass no vault. Not built. |
 | Set one end aside, and then the other, as for broken links | It costs a second recovery half of the time, and accuses a sound pair with large pieces. Not built. |
-| **A node that waits times its link to two further machines** | Chosen. |
+| Each node that waits times its link four times, and two helpers then time theirs once | Released, and replaced. A large gang always waits, the control came at a calmer moment, and helpers shared a rack. |
+| One survey of all machines, with a control beside each timing | Right in the simulation. On real machines it still accused one in 100 s, as told below. |
+| **The same, and a link also counts by its machine's own traffic** | Chosen. |
+| Leave between two steps, and come back unless the run has gained | Not built. A move takes up to four steps, which a slow link stretches to minutes, and steps on 518 nodes vary by more than one machine can gain. |
 
-A node is tried when it, its mate or a receiver of its blocks has waited for the network, for copies or for ranks 2 s beyond a quarter of its time, and at most every 20 s.
-Its vault sends an echo of 256 kB and more. A sound link passes the first, in a few milliseconds. Otherwise it gets four timings, and then the two helpers time their own link.
-So a network that is slow everywhere accuses nobody, and neither does a node with 1 Gbit/s among faster ones.
+## The survey
 
-## Measured
+A run's machines are surveyed when a step has taken 1.5 times the last and 2 s more, and again whenever it has doubled. That needs no word from the ranks, which tell their waits only at a step's end.
+A link that is slow from the start makes no step late. So they are also surveyed when a node has waited 2 s beyond a quarter of its time, with rests that double from 20 s to 320 s.
 
-Four hosts of one virtual core on a crowded machine, with `tc` on one host's outgoing link. These are single runs, in steps a second.
+Each machine's vault sends an echo of 256 kB and more to a machine in another rack. One that shows 16 MB/s, by an echo or by the counters of its interface, is sound, and most show it in the first round.
+For the others, each further round has another helper, which a machine of a third rack times at the same moment. A machine is slow once four controls were six times as fast as its best, over at least one step. It is let go when three were not.
+So a network that is slow everywhere accuses nobody, and neither does a node with 1 Gbit/s among faster ones. All slow machines leave in one recovery, and are surveyed again 30 s before their term ends.
 
-| | Before | Set aside after | Then | Three hosts alone |
-|---|---|---|---|---|
-| Tasks that sleep, with pieces of 2 MB | 1.06 | 3 steps | 0.83 | 0.72 |
-| `md`, 11,000 atoms | 1.39 | 2 steps | 2.42, on a less crowded machine | |
-
-## Wrong guesses
-
-- **A node that is set aside may still run shipped tasks,** as for every other cause. Their inputs crossed the slow link, and the run of tasks kept only 0.57. It now leaves the crew.
-- **An echo of 32 kB is enough.** That fits the shaper's burst. `md`'s node was not set aside in 90 s, though the machine was also very crowded then.
-
-## Late steps
-
-A gang's waits are known only when its step ends, which a slow link can put off [for minutes](md-on-separate-machines.md#a-slow-link-went-unseen-within-a-step). The commit "Time a gang's links when its step is late" also tried its nodes once a step had lasted 1.5 times the last, and 2 s more, even if they were resting.
-On four separate machines, the node was then set aside after 23, 15 and 9 s, in steps of about 4.5 s, with one recovery. Its timings took 5 s of the second. The first is not explained.
-The run then had 0.97 of the speed that three machines gave, in one pair, whose steps both varied by a factor of two.
-
-**It was taken back.** The simulated gangs pass with it, but the fault tests on real processes have not run. More timings are more chances to accuse a crowded node, which [happens already](md-on-separate-machines.md#leads). It should come back together with a second trial before the verdict.
-
-Having the ranks report their waits as they go would be more direct. But ranks that wait for most of their time anyway would then be found only after the rest of 20 s.
-
-At first a recovery's first step was held to the length of the step before it. That step has a launch and often fewer cores, so all nodes timed their links after most recoveries. So it then counted as 20 s longer.
-Those timings had also moved the draws of a simulated story, in which the queue then lent a node to a gang for 8 s. The gang planned a move to it, and kept that plan after the loan had ended, which cost it five steps on the wrong nodes. That is not mended.
-
-## Open
-
-When its term ends, the node gets partitions again without a timing. If its link is still slow, that costs some steps and a recovery, and the term doubles.
+Without named racks, a slow group's members are fast with each other, so they may stay. Heavy traffic on a second interface hides a slow link in the same way. Neither accuses a sound one.
 
 ## On separate machines
 
 The question: does the lab's job run on 518 nodes of 74 machines without a sound link being accused, and how near does any come to it? One machine cannot answer that, since its links have no noise of their own, and the simulation's noise is our guess.
+
+The job has 15 million atoms. Each virtual machine gave 7 of its 8 cores to nodes of one core, and its traffic went through a tunnel on those cores. Each row is one run, and the two new ones logged their surveys.
+
+| Design | Steps | Sound nodes set aside for their links | Machines left after a survey's first round |
+|---|---|---|---|
+| Trials by each node | 4 in 300 s | 100, on 33 machines | |
+| The survey, by echoes alone | 3 in 106 s, and then we ended it | 7, on one machine | 23, 7 and 5 of 74 |
+| With the machine's traffic | 24 in 403 s, with three faults | None | 1, 1, 1 and 2, in the four surveys that we read. None needed a second round. |
+
+**Our wrong guess** was that a link is busy for only a part of a step. Halos filled the slower machines' tunnels throughout: an echo got 1 to 11 MB/s in seven rounds, beside controls of 26 to 129.
+Their interfaces meanwhile carried 12 to 15 MB/s each way at the median, and 23 to 28 in a tenth of the samples.
+
+All 24 results of the last run equal those of 74 larger nodes. A dead machine cost one recovery, and a dead leader none. A rack that was cut off for 20 s cost three, since its nodes came back in two groups. The power cut came only after the last step.
+Two more recoveries had no fault: one link broke, and its machine left and came back. Its peer's kernel had counted two connections that timed out, and 243 lost retransmissions, so the tunnel probably lost one segment for 4 s. That is not proven, and not mended.
+
+## On one machine
+
+Nine hosts with `tc`, of which one rack reaches the others at 8 Mbit/s: its three nodes were set aside after 28, 28 and 42 s, and no other. The run then made 12 steps of 1 s in 20 s, where it had made 2 and 6. That is one run on a crowded machine.
+
+## Other wrong guesses
+
+- **A node that is set aside may still run shipped tasks,** as for every other cause. Their inputs crossed the slow link, and the run of tasks kept only 0.57. It now leaves the crew.
+- **An echo of 32 kB is enough.** That fits the shaper's burst. `md`'s node was not set aside in 90 s, though the machine was also very crowded then.
+
+## Open
+
+In a simulated story, the queue lent a node to a gang for 8 s. The gang planned a move to it, and kept that plan after the loan had ended, which cost it five steps on the wrong nodes.
