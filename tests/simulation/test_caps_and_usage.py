@@ -54,9 +54,13 @@ def test_a_cap_holds_and_the_others_get_the_rest():
     assert core_s(world, user) > before
     [node] = world.audit.records["a"].plan.owners
     world.spawn(faults.kill_node(world, 60, world.host(node)))
-    published = world.audit.published["a"]
-    world.run_until(lambda: world.audit.published["a"] > published + 5)
-    assert cores_of(world, "a") == 2
+    published, returns_at = world.audit.published["a"], world.clock.now + 60
+    while world.audit.published["a"] <= published + 5:
+        assert world.clock.now < returns_at + 60
+        world.clock.run_for(0.1)
+        assert sum(world.host(name).cores for name in world.audit.records["a"].plan.crew) <= 2
+        assert cores_of(world, "a") == 2 or world.clock.now > returns_at  # It then moves back.
+    world.run_until(lambda: world.audit.records["a"].plan.owners == {node})
 
     ask(world, client.Cap(user, 0))
     world.run_until(lambda: cores_of(world, "a") > 3)

@@ -35,6 +35,20 @@ def with_guests(
     return [name for name in (*crew, *guests) if name in chosen]
 
 
+def spared_first(
+    records: Sequence[RunRecord], names: Set[str], membership: Membership, now: float
+) -> list[str]:
+    """The order in which these runs do without their nodes, as in `with_guests`."""
+
+    def rank(name: str) -> tuple[bool, bool, bool, bool, str]:
+        is_guest = name in membership.aside
+        is_due = is_guest and any(_is_due(name, each, membership, now) for each in records)
+        works = any(name in each.plan.crew for each in records)
+        return is_due, not is_guest, works, any(name in e.plan.owners for e in records), name
+
+    return sorted(names, key=rank)
+
+
 def _is_due(name: str, record: RunRecord, membership: Membership, now: float) -> bool:
     """Whether a sound node should make way for it. One that flaps must first stay a while."""
     ages_s = [now - at for at in membership.up[name].back_at]

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
@@ -12,7 +12,7 @@ from lockstep.controller.core.runs import crews, slow_disks
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.runs.engines import STRANDED, Engines
 from lockstep.controller.core.runs.slow_links import SLOW_LINK
-from lockstep.controller.core.sharing import queue, rota
+from lockstep.controller.core.sharing import caps, queue, rota
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
@@ -204,11 +204,18 @@ class RunRegistry:
         chosen = self.queue.allocate(entrants, membership.workers(), now, self.caps())
         # A task that is shipped over a slow link holds its run up too.
         guests = {name for name, case in membership.aside.items() if case.why != SLOW_LINK.why}
+        seats: dict[str, Sequence[str]] = {}
+        for run_id, crew in chosen.items():
+            aside = guests - barred[run_id] - membership.draining
+            seats[run_id] = crews.with_guests(runs[run_id].record, crew, aside, membership, now)
+        for user, allowed in self.queue.allowed.items() if guests else ():
+            own = {each: crew for each, crew in seats.items() if runs[each].record.user == user}
+            names = {name for crew in own.values() for name in crew}
+            order = crews.spared_first([runs[each].record for each in own], names, membership, now)
+            seats |= caps.trimmed(allowed, own, order, membership.up)
         for run_id, run in runs.items():
             rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
-            aside = guests - barred[run_id] - membership.draining
-            crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside, membership, now)
-            run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
+            run.assign(seats.get(run_id, ()), STRANDED if engines.strand(run.record) else rationed)
             run.outgrown = "" if membership.is_gathering(now) else engines.outgrown(run.record)
             self.touch(run)
 

@@ -3,6 +3,7 @@
 A run borrows the idle cores of its nodes, so only whole nodes can be withheld.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
@@ -13,9 +14,13 @@ from lockstep.controller.core.membership.nodes import NodeState
 class Tenant(NamedTuple):
     """One of the user's runs."""
 
+    is_active: bool
     crew: Sequence[str]
+    healed: Set[str]  # They have just come back to it, and must work soon.
     barred: Set[str]
+    nodes_min: int
     memory_bytes: int  # That it cannot do without, if it has begun.
+    unmeasured: Set[str]  # Its nodes, if only an earlier leader knew how much of them it needs.
 
 
 class Allowance(NamedTuple):
@@ -23,6 +28,8 @@ class Allowance(NamedTuple):
     nodes: frozenset[str]
     cores: int
     memory_bytes: int
+    nodes_max: int  # No choice of nodes within the cap has more.
+    needed_bytes: int
 
 
 def allowance(
@@ -31,21 +38,71 @@ def allowance(
     all_crews: Iterable[Sequence[str]],
     nodes: Mapping[str, NodeState],
 ) -> Allowance:
-    """Those that the runs have come first, and then the emptiest.
+    """`own` are in the order of the queue. It chooses for the active ones, or else for the next.
 
-    It exceeds the cap only for the memory of runs that have begun, or to have any node at all.
+    It exceeds the cap only for the memory of runs that have begun, or to give each any node at all.
     """
-    held = Counter(name for each in own for name in each.crew)
-    barred = Counter(name for each in own for name in each.barred)
-    tenants = Counter(name for crew in all_crews for name in crew)
-    order = sorted(nodes, key=lambda n: (barred[n], -held[n], tenants[n], -nodes[n].cores))
-    needed, chosen, cores, memory = sum(each.memory_bytes for each in own), set[str](), 0, 0
+    fewest_cores = [0, *itertools.accumulate(sorted(node.cores for node in nodes.values()))]
+    nodes_max = max(1, sum(cores <= cap for cores in fewest_cores[1:]))
+    served = [each for each in own if each.is_active]
+    served = served or [each for each in own if each.nodes_min <= nodes_max][:1]
+    order = _by_preference(served, all_crews, nodes)
+    nodes_min = min(nodes_max, max((each.nodes_min for each in served), default=1))
+    needed, chosen, cores, memory = _needed_bytes(served, nodes), set[str](), 0, 0
+
+    def add(name: str) -> None:
+        nonlocal cores, memory
+        chosen.add(name)
+        cores, memory = cores + nodes[name].cores, memory + nodes[name].hello.memory_bytes
+
     for name in order:
-        node = nodes[name]
-        if cores + node.cores <= cap or (held[name] and memory < needed):
-            chosen.add(name)
-            cores, memory = cores + node.cores, memory + node.hello.memory_bytes
-    if not chosen:
-        node = nodes[name := min(order, key=lambda each: nodes[each].cores)]
-        chosen, cores, memory = {name}, node.cores, node.hello.memory_bytes
-    return Allowance(cap, frozenset(chosen), cores, memory)
+        lacking = max(0, min(nodes_min - len(chosen) - 1, len(nodes)))
+        if cores + nodes[name].cores + fewest_cores[lacking] <= cap:
+            add(name)
+    for name in order:
+        if memory < needed and name not in chosen:
+            add(name)
+    for barred in [each.barred for each in served] or [frozenset()]:
+        if chosen <= barred and (usable := [name for name in order if name not in barred]):
+            add(min(usable, key=lambda name: nodes[name].cores))
+    return Allowance(cap, frozenset(chosen), cores, memory, nodes_max, needed)
+
+
+def _by_preference(
+    served: Sequence[Tenant], all_crews: Iterable[Sequence[str]], nodes: Mapping[str, NodeState]
+) -> list[str]:
+    """Those that the runs can use: first the healed, then their own, and then the emptiest."""
+    barred = Counter(name for each in served for name in each.barred)
+    healed = {name for each in served for name in each.healed}
+    held = Counter(name for each in served for name in each.crew)
+    tenants = Counter(name for crew in all_crews for name in crew)
+    return sorted(
+        nodes, key=lambda n: (barred[n], n not in healed, -held[n], tenants[n], -nodes[n].cores)
+    )
+
+
+def _needed_bytes(served: Sequence[Tenant], nodes: Mapping[str, NodeState]) -> int:
+    memory = {name: node.hello.memory_bytes for name, node in nodes.items()}
+    least, unmeasured = min(memory.values()), {n for each in served for n in each.unmeasured}
+    had = sum(memory.get(name, least) for name in unmeasured)
+    return max(had, sum(each.memory_bytes for each in served))
+
+
+def trimmed(
+    allowed: Allowance,
+    crews: Mapping[str, Sequence[str]],
+    spared_first: Iterable[str],
+    nodes: Mapping[str, NodeState],
+) -> dict[str, Sequence[str]]:
+    """A user's crews, which nodes on probation have joined, without what exceeds the cap."""
+    kept = {name for crew in crews.values() for name in crew}
+    excess = sum(nodes[name].cores for name in kept) - max(allowed.cap, allowed.cores)
+    for name in spared_first:
+        if excess <= 0:
+            break
+        rest = kept - {name}
+        memory = sum(nodes[each].hello.memory_bytes for each in rest)
+        is_needed = name in allowed.nodes and memory < allowed.needed_bytes
+        if not (is_needed or any(crew and rest.isdisjoint(crew) for crew in crews.values())):
+            kept, excess = rest, excess - nodes[name].cores
+    return {run: [name for name in crew if name in kept] for run, crew in crews.items()}

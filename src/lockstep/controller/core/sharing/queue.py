@@ -74,7 +74,7 @@ class Queue:
     def __init__(self) -> None:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
         self._appetites: dict[str, Demand] = {}
-        self._allowed: dict[str, caps.Allowance] = {}  # By user, for those who have a cap.
+        self.allowed: dict[str, caps.Allowance] = {}  # By user, for those who have a cap.
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
         self._had: dict[str, dict[str, float]] = {}  # The same: when it was last in the crew.
@@ -99,16 +99,21 @@ class Queue:
     ) -> dict[str, list[str]]:
         """The crew of each run that should be running."""
         if not nodes:
-            self.rationed = {}
+            self.rationed, self.allowed = {}, {}
             return {}
         room = _Room(nodes)
-        entrants = self._within_caps(entrants, nodes, user_caps)
+        back = self._welcome_back(entrants, nodes, now)
+        entrants = self._within_caps(entrants, back, nodes, user_caps)
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
         held = {
             e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
         }
-        healed = self._welcome_back(entrants, held, nodes, now)
+        healed: dict[str, set[str]] = {}
+        for each in entrants:
+            run, most = each.record.id, each.record.spec.nodes_max or None
+            healed[run] = set([name for name in back[run] if name not in each.barred][:most])
+            held[run].extend(sorted(healed[run].difference(held[run])))
         self._shunned = {name: until for name, until in self._shunned.items() if now < until}
         self._shunned |= dict.fromkeys(packing.slow_nodes(nodes), now + _SHUNNED_S)
         records = sorted((each.record for each in entrants), key=lambda r: (r.submitted_at, r.id))
@@ -124,17 +129,18 @@ class Queue:
         return crews
 
     def _within_caps(
-        self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], cap: Mapping[str, int]
+        self,
+        entrants: Sequence[Candidate],
+        healed: Mapping[str, Sequence[str]],
+        nodes: Mapping[str, NodeState],
+        cap: Mapping[str, int],
     ) -> Sequence[Candidate]:
-        self._allowed, crews = {}, [each.crew for each in entrants]
-        for user in sorted(cap.keys() & {each.record.user for each in entrants}):
-            own = [
-                caps.Tenant(each.crew, each.barred, _needed_bytes(each))
-                for each in entrants
-                if each.record.user == user
-            ]
-            self._allowed[user] = caps.allowance(cap[user], own, crews, nodes)
-        others = {user: nodes.keys() - each.nodes for user, each in self._allowed.items()}
+        own, crews = defaultdict[str, list[caps.Tenant]](list), [each.crew for each in entrants]
+        capped = (each for each in entrants if each.record.user in cap)
+        for each in sorted(capped, key=lambda each: (each.record.submitted_at, each.record.id)):
+            own[each.record.user].append(_tenant(each, healed[each.record.id]))
+        self.allowed = {user: caps.allowance(cap[user], own[user], crews, nodes) for user in own}
+        others = {user: nodes.keys() - each.nodes for user, each in self.allowed.items()}
         return [
             replace(e, barred=e.barred | others[e.record.user]) if e.record.user in others else e
             for e in entrants
@@ -143,7 +149,7 @@ class Queue:
     def _hold_to_caps(self, wants: dict[str, float], users: Mapping[str, str]) -> set[str]:
         """Lowers the wants of those runs, and returns the ones that it has."""
         capped = set[str]()
-        for user, allowed in self._allowed.items():
+        for user, allowed in self.allowed.items():
             own = {run: wants[run] for run in users if users[run] == user}
             most = fair_share.level([*own.values()], allowed.cores)
             capped |= {run for run, want in own.items() if want > most}
@@ -170,7 +176,7 @@ class Queue:
         fair = fair_share.fair_shares({run: wants[run] for run in users}, users, room.cores)
         for run, share in fair.items():
             if run in capped and share >= wants[run]:
-                cap = words.count(self._allowed[users[run]].cap, "core")
+                cap = words.count(self.allowed[users[run]].cap, "core")
                 self.rationed[run] = f"held to {users[run]}'s cap of {cap}"
             elif share < usual[run] and len(fair) > 1:
                 self.rationed[run] = (
@@ -193,8 +199,8 @@ class Queue:
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
         self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
-        for record in (each for each in admitted if each.user in self._allowed):
-            sizes[record.id] = min(sizes[record.id], len(self._allowed[record.user].nodes))
+        for record in (each for each in admitted if each.user in self.allowed):
+            sizes[record.id] = min(sizes[record.id], len(self.allowed[record.user].nodes))
         unmeasured = {each.record.id for each in entrants if each.crew and each.step_bytes is None}
         return {
             r.id: packing.PackingRequest(
@@ -223,12 +229,8 @@ class Queue:
         self._dormant = {run for run, at in self._waiting_since.items() if now - at >= _PATIENCE_S}
 
     def _welcome_back(
-        self,
-        entrants: Sequence[Candidate],
-        held: Mapping[str, list[str]],
-        nodes: Mapping[str, NodeState],
-        now: float,
-    ) -> dict[str, set[str]]:
+        self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], now: float
+    ) -> dict[str, list[str]]:
         """A node that heals works for its runs again, even if a spare has taken its place."""
         before, self._seats, healed, unheard = self._seats, {}, {}, {}
         for each in entrants:
@@ -243,9 +245,7 @@ class Queue:
             kept = (*absent, *each.record.plan.away, *each.record.plan.excused)
             seats = seats | dict.fromkeys(kept, now + _HEALED_S)
             self._seats[run] = {name: until for name, until in seats.items() if now < until}
-            back = [name for name in self._seats[run] if name in nodes and name not in each.barred]
-            healed[run] = set(back[: each.record.spec.nodes_max or None])
-            held[run].extend(sorted(healed[run].difference(held[run])))
+            healed[run] = [name for name in self._seats[run] if name in nodes]
         self._had = unheard
         return healed
 
@@ -288,14 +288,18 @@ class Queue:
         lines: defaultdict[str, list[RunRecord]] = defaultdict(list)
         for record in records:
             if record.phase is Phase.QUEUED and record.spec.nodes_min <= room.nodes:
-                lines[record.user].append(record)
+                allowed = self.allowed.get(record.user)
+                if allowed and record.spec.nodes_min > allowed.nodes_max:  # It holds up no other.
+                    self.rationed[record.id] = _beyond_cap(record, [], wants, allowed)
+                else:
+                    lines[record.user].append(record)
         running = Counter(record.user for record in admitted)
         waiting: dict[str, RunRecord] = {}  # Smaller runs must not keep these out for ever.
         while lines:
             user = min(lines, key=lambda u: (running[u], lines[u][0].submitted_at))
             record = lines[user][0]
             lack = _waiting_for_memory(record) * (record.id in misfits)
-            beyond = _beyond_cap(record, admitted, wants, self._allowed.get(user))
+            beyond = _beyond_cap(record, admitted, wants, self.allowed.get(user))
             obstacle = beyond or _obstacle(record, admitted, wants, room) or lack
             delayed = (run for run, w in waiting.items() if _may_delay(record, w, admitted, room))
             if not obstacle and (run := next(delayed, "")):
@@ -319,7 +323,7 @@ class Queue:
         for record in admitted:
             reach = math.ceil(self._appetites[record.id].reach / room.node_cores)
             limit = min(max(reach, record.spec.nodes_min), room.ceiling(record))
-            if allowed := self._allowed.get(record.user):
+            if allowed := self.allowed.get(record.user):
                 limit = min(limit, len(allowed.nodes))
             limits[record.user][record.id] = limit
         users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
@@ -411,9 +415,18 @@ def _beyond_cap(
     return ""
 
 
-def _needed_bytes(entrant: Candidate) -> int:
-    measured = (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
-    return max(memory.stated(entrant.record), measured) * entrant.record.phase.active
+def _tenant(entrant: Candidate, healed: Sequence[str]) -> caps.Tenant:
+    record, measured = entrant.record, (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
+    is_unmeasured = record.phase.active and entrant.step_bytes is None and record.saved >= 0
+    return caps.Tenant(
+        record.phase.active,
+        entrant.crew,
+        {*healed},
+        entrant.barred,
+        record.spec.nodes_min,
+        max(memory.stated(record), measured) * record.phase.active,
+        record.plan.owners if is_unmeasured else frozenset(),
+    )
 
 
 def _may_delay(
