@@ -9,6 +9,12 @@ import lockstep
 
 OPEN_MPI = os.environ.get("LOCKSTEP_TEST_OPEN_MPI")  # The folder that has its bin/ and lib/.
 
+AS_BUNDLED = """
+import lockstep.model.bundled
+lockstep.model.bundled.is_bundled = callable
+"""
+"""Lets a program's tasks stand for Lockstep's own, which may be suspended."""
+
 _PROGRAM = """
 import os, signal, subprocess, sys, time
 from pathlib import Path

@@ -114,61 +114,21 @@ assert shared[LOOKS]
 """)
 
 
-@pytest.mark.parametrize(
-    "habit",
-    [
-        "pass",
-        "signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())",
-        "own = os.getpid(); os.fork() or (syscalls.die_with_parent(own), spin(), os._exit(0))",
-    ],
-    ids=["alone", "deaf", "with a child"],
-)
-def test_one_that_never_sleeps_makes_way_too_and_never_runs_beside_it(habit):
-    run(f"""
-import asyncio, signal
-from lockstep.node.gates import Gatekeeper
-
-gates, RELEASED = (keeper := Gatekeeper(1)).gates, SUSPENDED_MS + 1
-
-def hold_the_lock():
+def test_a_loan_ends_although_its_guest_gets_its_own_core_back_meanwhile():
+    run("""
+def task():
     shared[BEGUN] = True
     while not shared[STOP]:
         pass
-    for _ in range(3):  # Each time the host must get its core back, and lose it again.
-        before_s, looks = suspended_s(), shared[LOOKS]
-        while shared[LOOKS] == looks:
-            pass
-        shared[AWAKE] += suspended_s() == before_s
-    shared[RELEASED] = True
+    gates.host(1, False)  # As the agent does, when another rank has left that core.
     while True:
-        pass
-
-def spin():
-    while not shared[RELEASED]:
         shared[LOOKS] += 1
 
-def spin_for_the_lock():
-    {habit}
-    shared[BEGUN] = shared[STOP] = True
-    spin()
-
-async def serve():
-    while not shared[ENDED]:
-        keeper.relieve(0, host, guest, 1)
-        await asyncio.sleep(0.001)
-        while 1 in keeper.shut:
-            await asyncio.sleep(0.001)
-        await asyncio.sleep(0.02)
-    keeper.end_relief(0)
-
-guest = start(hold_the_lock)
-keeper.close([0])
-while gates.evict(0):
-    time.sleep(0.001)
-shared[BEGUN] = False
-host = start(spin_for_the_lock, 1)
-asyncio.run(serve())
-assert not shared[AWAKE] and keeper.shut == {{0}} and gates.is_suspended(0)
+start(task, core=1)
+become_host()
+shared[STOP] = True
+while not shared[LOOKS]:
+    wait()
 """)
 
 
@@ -238,22 +198,6 @@ assert not gates.have_refused()
 """)
 
 
-def test_a_task_that_blocks_the_signal_is_found_out():
-    run("""
-def task():
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    shared[BEGUN] = True
-    while signal.SIGRTMAX - 3 not in signal.sigpending():
-        time.sleep(0.001)
-
-import signal
-start(task)
-become_host()
-while not gates.have_refused():
-    time.sleep(0.001)
-""")
-
-
 def test_no_loan_begins_while_the_run_is_being_stopped():
     run("""
 start(watch_the_rank)
@@ -288,77 +232,4 @@ for _ in range(200):
     fcntl.lockf(into, fcntl.LOCK_EX | fcntl.LOCK_NB), fcntl.lockf(into, fcntl.LOCK_UN)
     gates.host(1, False)
     time.sleep(0.001)
-""")
-
-
-def test_a_task_gets_the_lock_of_the_task_that_it_has_suspended():
-    run("""
-import asyncio, fcntl, tempfile
-from lockstep.node.gates import Gatekeeper
-
-keeper, log = Gatekeeper(1), tempfile.NamedTemporaryFile()
-gates = keeper.gates
-
-def hold_the_lock():
-    with open(log.name) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        watch_the_rank()
-    while True:
-        shared[LOOKS] += 1
-
-async def serve():
-    while syscalls.has_runnable_thread(host):
-        await asyncio.sleep(0.001)
-    keeper.relieve(0, host, guest, 1)
-    while not shared[ENDED]:
-        await asyncio.sleep(0.001)
-    keeper.end_relief(0)
-
-guest = start(hold_the_lock)
-keeper.close([0])
-while gates.evict(0):
-    time.sleep(0.001)
-shared[STOP] = True
-if not (host := os.fork()):
-    fcntl.flock(log, fcntl.LOCK_EX)
-    shared[ENDED] = True
-    os._exit(0)
-asyncio.run(serve())
-while syscalls.Thread(guest).is_runnable():
-    time.sleep(0.001)
-assert gates.is_suspended(0)
-""")
-
-
-@pytest.mark.parametrize(
-    "company", ["threading.Thread(target=work).start()", "os.fork() or (work(), os._exit(0))"]
-)
-def test_a_task_is_frozen_with_its_company_and_goes_on_afterwards(company):
-    run(f"""
-from lockstep.node.gates import Gatekeeper
-
-gates = (keeper := Gatekeeper(2)).gates
-
-def work():
-    shared[BEGUN] = True
-    while not shared[STOP]:
-        shared[LOOKS] += 1
-    shared[AWAKE] = True
-
-def task():
-    {company}
-    while not shared[AWAKE]:
-        time.sleep(0.001)
-
-guest = start(task)
-keeper.close([0])
-while keeper.evict(0, guest):
-    time.sleep(0.001)
-looks, shared[STOP] = shared[LOOKS], True
-time.sleep(0.2)
-assert (shared[LOOKS], shared[AWAKE]) == (looks, False)
-keeper.open(0, guest)
-while not shared[ENDED]:
-    time.sleep(0.001)
-assert shared[SUSPENDED_MS] >= 200
 """)

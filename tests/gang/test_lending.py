@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gang.programs import gang, values
+from tests.gang.programs import AS_BUNDLED, gang, values
 
 pytest.importorskip("mpi4py")
 
@@ -35,68 +35,68 @@ def main(rank):
 
 
 def test_a_task_runs_on_the_core_of_a_rank_that_waits_in_mpi(cluster, tmp_path):
-    run = cluster.submit(gang(tmp_path, OVERLAPPING, ranks=4, steps=6), policy=POLICY)
+    path = gang(tmp_path, AS_BUNDLED + OVERLAPPING, ranks=4, steps=6)
+    run = cluster.submit(path, policy=POLICY)
     assert values(run) == [[4 * step] * 4 for step in range(6)]
     assert run.status().record.totals.recoveries == 0
 
 
-# A task has a lock from before step 3, or from its first waits, until a rank of the other node
-# wants it. By then no rank waits in a way that lends its core.
-LOCKING = """
-import contextlib, fcntl
+# The ranks wait for most of each step. A task holds a lock for which rank 0 sleeps.
+WAITING = """
+import ctypes, fcntl
 
-def wait_for(name):
-    while not (HERE / name).exists():
-        time.sleep(0.001)
-
-@lockstep.task
-def look(x, partition, step):
-    if (step, partition) == (2, 3):
-        with (HERE / "log").open("a") as log:
-            fcntl.flock(log, fcntl.LOCK_EX)
-            (HERE / "locked").touch()
-            wait_for("wanted")
-    return x
-
-def analyse(step):
-    step.publish("x", step.gather(look(step.snapshot("x"), step.partition, step.number)))
-
-def sleep_for(log):
-    fcntl.flock(log, fcntl.LOCK_EX)
-
-def spin_for(log):
-    while True:
-        with contextlib.suppress(BlockingIOError):
-            return fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-def take_the_lock(rank, world):
-    if rank.number == 0:
-        while not (HERE / "locked").exists():
-            pass
-    world.Barrier()
-    (HERE / f"busy {rank.number}").touch()
-    if rank.number == 0:
-        [wait_for(f"busy {each}") for each in range(rank.count)]
-        (HERE / "wanted").touch()
-        with (HERE / "log").open("a") as log:
-            take(log)
-        (HERE / "taken").touch()
-    while not (HERE / "taken").exists():
-        pass
+def locked(work):
+    with (HERE / "log").open("a") as log:
+        fcntl.flock(log, fcntl.LOCK_EX)
+        return work()
 
 def main(rank):
     from mpi4py import MPI
     for step in rank.steps():
         if rank.number == 0:
             time.sleep(0.3)
-        if step.number == 3:
-            take_the_lock(rank, MPI.COMM_WORLD)
+            locked(int)
         step.save("x", MPI.COMM_WORLD.allreduce(step.number))
+
+def analyse(step):
+    step.publish("x", step.gather(look(step.snapshot("x"), step.partition)))
+"""
+
+SLEEPING = """
+def look(x, partition):
+    return locked(lambda: ctypes.CDLL(None).usleep(100_000))
+
+look = lockstep.task(look)
+"""
+
+# Only that task is a user's, as with a function in a run file.
+BESIDE_BUNDLED = """
+import lockstep.model.bundled
+lockstep.model.bundled.is_bundled = lambda function: function is not look.function
 """
 
 
-@pytest.mark.parametrize("how", ["sleep_for", "spin_for"])
-def test_a_rank_gets_the_lock_that_a_suspended_task_of_another_node_has(cluster, tmp_path, how):
-    run = cluster.submit(gang(tmp_path, f"{LOCKING}take = {how}", ranks=4, steps=6), policy=POLICY)
-    assert values(run) == [[4 * step] * 4 for step in range(6)]
+@pytest.mark.parametrize("others", ["", BESIDE_BUNDLED], ids=["a user's", "bundled"])
+def test_a_user_s_task_is_no_guest_whether_the_others_are(cluster, tmp_path, others):
+    run = cluster.submit(gang(tmp_path, WAITING + SLEEPING + others, ranks=4, steps=8))
+    assert values(run) == [[0] * 4] * 8
+    assert run.status().record.totals.recoveries == 0
+
+
+# In step 2 its thread keeps a loan for longer than a rank may hang.
+LATE = """
+import threading
+
+@lockstep.task
+def look(x, partition):
+    if (x, partition) == (8, 3):
+        (thread := threading.Thread(target=time.sleep, args=[12])).start()
+        thread.join()
+    return x
+"""
+
+
+def test_a_late_loan_ends_with_its_task_and_accuses_no_node(cluster, tmp_path):
+    run = cluster.submit(gang(tmp_path, AS_BUNDLED + WAITING + LATE, ranks=4, steps=5))
+    assert values(run) == [[4 * step] * 4 for step in range(5)]
     assert run.status().record.totals.recoveries == 0

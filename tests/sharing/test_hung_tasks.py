@@ -5,6 +5,7 @@ import re
 import pytest
 
 from benchmarks.sharing.lab import Job, running_lab
+from tests.gang.programs import AS_BUNDLED
 from tests.sharing.waiting import until
 from tests.waiting import eventually
 
@@ -127,7 +128,9 @@ def test_those_who_wait_are_told_too_and_go_on_once_it_is_cancelled(lab):
 
 def test_they_go_on_without_a_cancel_and_a_long_task_then_ends_as_it_would_have(tmp_path):
     with running_lab(2, 1) as lab:
-        (path := tmp_path / "patient.py").write_text(PATIENT.format(folder=str(tmp_path)))
+        (path := tmp_path / "patient.py").write_text(
+            AS_BUNDLED + PATIENT.format(folder=str(tmp_path))
+        )
         patient = lab.user("ada").submit(path, nodes_min=2)
         until(lambda: len([*tmp_path.glob("began-*")]) == 2)
         waiting = lab.submit("bob", job := Job(2, 3, task_s=0.01))

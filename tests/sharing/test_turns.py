@@ -6,6 +6,7 @@ from lockstep.controller.core.sharing import rota
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.history import Running, of
+from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.world import World
@@ -44,6 +45,35 @@ def test_tasks_that_are_only_long_lose_none_of_their_work():
     world.clock.run_for(5)
     finish(world, "first", 500)
     finish(world, RUN, 500)
+
+
+@pytest.mark.parametrize("cores", [1, 4])
+@pytest.mark.parametrize("kind", [Program, GangProgram])
+def test_nothing_counts_that_a_user_s_code_returns_after_a_freeze(kind, cores):
+    """The simulated workers spoil the outputs of such a task."""
+    world = World(0, cores=[cores] * 2)
+    program = kind(2 * cores, 4, hog(100).cost_s, tasks=1, is_bundled=False)
+    world.submit("long", program, nodes_min=2)
+    world.clock.run_for(15)
+    world.submit(RUN, Program(8, 10_000, lambda *_: 0.2), nodes_min=2)
+    world.run_until(lambda: any(host.agent.node._turns.suspended for host in world.hosts), 100, 1)
+    lines = world.readers["long"][0].lines
+    world.run_until(lambda: len(lines) == 4, limit_s=900, every_s=1)
+    assert [each.content for each in lines] == program.expected()
+    assert all(each.threads <= each.cores for each in of(world.history, Running))
+    assert world.audit.published[RUN] > 20
+
+
+def test_a_user_s_hung_task_goes_on_taking_turns():
+    world = World(0, cores=[1, 1])
+    world.submit("hog", hog(1e6, is_bundled=False), nodes_min=2)
+    world.clock.run_for(15)
+    world.submit(RUN, Program(2, 10_000, lambda *_: 1), nodes_min=2)
+    world.clock.run_for(200)
+    for _ in range(3):
+        before = world.audit.published[RUN]
+        world.clock.run_for(60)
+        assert world.audit.published[RUN] - before >= 10  # Half the time is enough for 15.
 
 
 @pytest.mark.parametrize("names", [("a", "z"), ("a", "b")])

@@ -103,6 +103,7 @@ class Program:
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
     flawed_step: int = 2
     has_threads: bool = False  # So its tasks cannot be suspended.
+    is_bundled: bool = True  # Or else its tasks are a user's, which a suspension spoils.
     malleable: bool = False  # Only a gang can be this, or the next.
     lasting: bool = False
     writes: Callable[[int], bool] = lambda step: False  # Whether a step has written copies.
@@ -112,6 +113,12 @@ class Program:
         return {}
 
     def unfold(self, request):
+        graph = self._declare(request)
+        for each in (graph, *graph.tasks):
+            each.is_bundled = self.is_bundled
+        return graph
+
+    def _declare(self, request):
         if request.side is Side.ANALYSIS:
             return self._analyse(request.step, request.partition)
         if request.step == START:

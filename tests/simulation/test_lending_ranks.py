@@ -2,9 +2,13 @@
 
 import pytest
 
+from lockstep.node.core.node import Node
 from tests.simulation import faults
+from tests.simulation.gangs import GangProgram
+from tests.simulation.program import Program
 from tests.simulation.scenario import heal, play, waiting_gangs
 from tests.simulation.test_gangs import GangStory
+from tests.simulation.world import World
 
 
 def story_with_waits(policy="auto", steps=20):
@@ -22,6 +26,31 @@ def test_an_analysis_that_fits_the_waits_costs_no_time():
     assert hosting.step_s(5, 15) < 3.1
     (in_turns := story_with_waits("turns")).finish()
     assert in_turns.step_s(5, 15) > 3.7
+
+
+def test_a_user_s_analysis_runs_between_the_turns():
+    options = {"costs_s": (2.0, 0.8), "steps": 10, "waits": 1 / 3, "state_bytes": 1000}
+    (story := GangStory(is_bundled=False, **options)).finish()
+    assert story.record.published == 9
+
+
+def test_no_core_joins_a_turn_in_a_tick(monkeypatch):
+    """The turn could end before the shell shuts that core's gate, which would then stay shut."""
+    handle = Node.handle
+
+    def checked(node, event, now):
+        hosted = {*node.table.hosts}
+        handle(node, event, now)
+        assert {*node.table.hosts} <= hosted
+
+    monkeypatch.setattr(Node, "handle", checked)
+    world = World(0, cores=[8] * 2)
+    kind = {"ranks_max": 99, "malleable": True, "state_bytes": 1000}
+    gang = GangProgram(16, 10_000, lambda side, *_: (1, 0.4)[side], **kind)
+    world.submit("gang", gang, nodes_min=2)
+    world.submit("other", Program(2, 10_000, lambda *_: 0.2), nodes_min=2)
+    world.clock.run_for(40)
+    assert len({*gang.moves}) > len({step for step, _ in gang.moves})  # Cores did move.
 
 
 def test_no_result_waits_for_more_than_one_further_step():

@@ -41,9 +41,12 @@ def brief_tasks_do_not_count(monkeypatch):
         pytest.param([1] * 3, (14.5, 0.5), 5, 40, 0, id="a thief has just begun the last"),
     ],
 )
-def test_all_resumes_with_slack(cores, costs_s, phase_s, cut_s, victim):
+@pytest.mark.parametrize("is_bundled", [True, False])
+def test_all_resumes_with_slack(cores, costs_s, phase_s, cut_s, victim, is_bundled):
     world = World(0, cores, controllers=1)
-    program = Program(sum(cores), 10_000, lambda side, *_: costs_s[side], tasks=1)
+    program = Program(
+        sum(cores), 10_000, lambda side, *_: costs_s[side], tasks=1, is_bundled=is_bundled
+    )
     world.submit(RUN, program, nodes_min=len(cores))
     world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
     world.clock.run_for(phase_s)
@@ -210,11 +213,12 @@ def test_a_task_that_makes_way_for_that_loses_no_work():
     assert task.step == 3 and row.item is task and worker.pace == 1
 
 
-def test_one_that_cannot_be_suspended_runs_on():
-    for victim in range(2):
-        world = healed([victim], 2, nodes=4, costs_s=(14, 12), has_threads=True)
-        assert not any(host.agent.node.table.hosts for host in world.hosts)
-        world.run_until(lambda: world.audit.published[RUN] >= 3, every_s=1)  # noqa: B023
+@pytest.mark.parametrize("kind", [{"has_threads": True}, {"is_bundled": False}], ids=str)
+def test_one_that_cannot_be_suspended_is_ended_and_the_result_comes_in_time(kind):
+    for phase_s, victim in itertools.product([2, 1, 3], range(4)):
+        world = healed([victim], phase_s, nodes=4, costs_s=(14, 12), **kind)
+        assert misses(world) == []
+        assert not any(host.agent.node.table.suspended_of((RUN, 0)) for host in world.hosts)
 
 
 @pytest.mark.parametrize("after", [3, 4, 7])

@@ -10,6 +10,7 @@ from lockstep.protocol.work import (
     Raised,
     Serve,
     Served,
+    Turn,
     Unfold,
     Unfolded,
     Usage,
@@ -54,6 +55,7 @@ class Pool:
             WorkerHandle(effect.message.seat) if isinstance(effect.message, Serve) else None
         )
         worker.pace, worker.suspended_s = self._paces.get(effect.rows[0], 1.0), 0.0
+        assert worker.pace == 1 or self._program.is_bundled, "a user's task is a guest"
         worker.paced_at, worker.task = self._agent.clock.now, None
         self._agent.host.occupy(_threads(worker))
         if worker.seat:
@@ -72,6 +74,10 @@ class Pool:
             if worker.effect and (suspended or since is not None):
                 self._agent.host.occupy(_threads(worker) * (-1 if suspended else 1))
                 worker.due += 0.0 if suspended else now - since
+                if suspended and (
+                    not self._program.is_bundled or isinstance(worker.effect.message, Turn)
+                ):
+                    worker.fate = worker.fate or "errs"
 
     def suspend_task(self, row, suspended):
         if suspended:
@@ -115,6 +121,7 @@ class Pool:
         self._paces[core] = pace
         if not (worker and worker.effect):
             return
+        assert pace == 1 or self._program.is_bundled, "a user's task is suspended"
         before, threads = worker.pace, _threads(worker)
         self._count_suspension(worker)
         worker.pace = pace
@@ -139,6 +146,7 @@ class Pool:
             else:
                 program = self._program
                 loaded = Loaded(is_malleable=program.malleable, is_lasting=program.lasting)
+                loaded.bundled = [*Side] * program.is_bundled
                 self._agent.tell(events.ProgramLoaded(self._run, loaded))
             self._agent.wake()
 

@@ -4,6 +4,7 @@ import pytest
 
 import lockstep
 from benchmarks.sharing.lab import running_lab
+from tests.gang.programs import AS_BUNDLED
 from tests.waiting import eventually
 
 # The first node's only core has a task of step 2, which lasts until result 1 is out. That result
@@ -39,50 +40,20 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 """
 
 
-# The same, but the task of step 2 has a lock, for which a task of result 1 spins.
-LOCKING = """
-import contextlib, fcntl
-
-@lockstep.task
-def long_advance():
-    with (HERE / "log").open("a") as log:
-        fcntl.flock(log, fcntl.LOCK_EX)
-        tempfile.mkdtemp(prefix="began", dir=HERE)
-        while not (HERE / "wanted").exists():
-            pass
-    return 2
-
-@lockstep.task
-def take_the_lock(values):
-    (HERE / "wanted").touch()
-    with (HERE / "log").open("a") as log:
-        while True:
-            with contextlib.suppress(BlockingIOError):
-                fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                return values
-
-def analyse(step):
-    values = step.gather(look(step.snapshot("x"), (step.number, step.partition) == (1, 1)))
-    if step.partition == 0:
-        step.publish("x", take_the_lock(values) if step.number == 1 else values)
-
-program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps={steps})
-"""
-
-
-@pytest.mark.parametrize("code", [PROGRAM, PROGRAM + LOCKING], ids=["plain", "with a lock"])
-def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path, code):
+@pytest.mark.parametrize("kind", [AS_BUNDLED, ""], ids=["bundled", "a user's"])
+def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path, kind):
+    """A user's task makes way by being ended, and then runs again."""
     path, values = tmp_path / "sim.py", []
     options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship"}
     for steps in (1, 4):
-        path.write_text(code.format(folder=str(tmp_path), steps=steps))
+        path.write_text((kind + PROGRAM).format(folder=str(tmp_path), steps=steps))
         values.clear()
         for line in lockstep.run(path, nodes=2, cores=1, **options):
             values.append(line["x"])
             if line["step"] == 1:
                 (tmp_path / "published").touch()
     assert values == [[step, step] for step in range(4)]
-    assert len([*tmp_path.glob("began*")]) == 1
+    assert (len([*tmp_path.glob("began*")]) == 1) == bool(kind)
 
 
 # Each task leaves a file while it is under way. A node's tasks outnumber its cores only if some of
@@ -122,7 +93,7 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 
 
 def test_the_simulation_takes_its_cores_back_from_long_tasks_of_the_analysis(tmp_path):
-    (path := tmp_path / "sim.py").write_text(LOANS.format(folder=str(tmp_path)))
+    (path := tmp_path / "sim.py").write_text(AS_BUNDLED + LOANS.format(folder=str(tmp_path)))
     seen = []
     with lockstep.run(path, out=tmp_path / "out", nodes=2, cores=4, virtual_cores=True) as run:
         for line in run:
@@ -132,6 +103,31 @@ def test_the_simulation_takes_its_cores_back_from_long_tasks_of_the_analysis(tmp
                 break
         run.stop()
     assert seen
+
+
+# Each task of the analysis reports all that a suspension would show: a signal or a stop.
+WATCHFUL = """
+import ctypes, subprocess, sys
+
+TOOL = "import os, signal, time; signal.signal(signal.SIGCONT, print); time.sleep(0.15)"
+
+@lockstep.task
+def watch(x):
+    is_cut_short = ctypes.CDLL(None).usleep(150_000) != 0
+    said = subprocess.check_output([sys.executable, "-S", "-c", TOOL])
+    return int(is_cut_short or bool(said) or "PYTHONUNBUFFERED" in os.environ)
+
+def analyse(step):
+    step.publish("x", step.gather(total([watch(step.snapshot("x")) for _ in range(5)])))
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps=12)
+"""
+
+
+def test_but_no_signal_reaches_a_user_s_task_or_its_tools(tmp_path):
+    (path := tmp_path / "sim.py").write_text(LOANS.format(folder=str(tmp_path)) + WATCHFUL)
+    run = lockstep.run(path, out=tmp_path / "out", nodes=2, cores=4, virtual_cores=True)
+    assert [line["x"] for line in run] == [[0, 0]] * 12
 
 
 SLEEPERS = """app = "synthetic"

@@ -410,6 +410,7 @@ cdef class Board:
         job.board, job.held, job.order, job.part = self, task, task.order, posting.owner
         job.name, job.kind = name_of(task), posting.names[task.kind - task.part.kinds]
         job.wide, job.builtin, job.outputs = task.wide, task.builtin, task.output_count
+        job.is_bundled = task.is_bundled
         return job
 
 
@@ -441,7 +442,7 @@ cdef class Job:
     cdef Task *held
     cdef readonly object part, name, kind
     cdef readonly int64_t order, outputs
-    cdef readonly bint wide, builtin
+    cdef readonly bint wide, builtin, is_bundled
 
     @property
     def input_bytes(self):

@@ -235,4 +235,4 @@ cdef int check_outputs(Task *task, Py_ssize_t count) except -1:
 
 cdef object call_of(Task *task, list inputs):
     hashed = [task.hashed[at] for at in range(task.hashed_count)]
-    return Call(task.call[: task.call_bytes], inputs, task.turn, hashed)
+    return Call(task.call[: task.call_bytes], inputs, task.turn, hashed, is_bundled=task.is_bundled)

@@ -2,7 +2,7 @@
 
    While a gang's rank is the core's *host*, the worker is its *guest*: it runs only during a loan,
    which a waiting rank grants and a timer ends. Each side sleeps while the other has the core.
-   A host that is another task grants no loans.
+   A host that is another task grants no loans. Only Lockstep's own tasks become guests.
    This file is what the two sides share: guest.h has the worker's, and lending.c the rank's. */
 
 #include <limits.h>
@@ -33,8 +33,6 @@ typedef struct {
     int16_t has_refused; /* Some request could not be suspended. */
     _Atomic int32_t is_lender_awake;
     int32_t loan_ns;
-    _Atomic int32_t locks; /* The worker's threads that have a board's lock, or wait for one. */
-    int32_t is_frozen;     /* SIGSTOP has suspended it, with all its company. It gets no loans. */
     int64_t shut_at_ns;   /* Since when its request has waited. */
     int64_t suspended_ns; /* For how long it has, in all. */
 } __attribute__((aligned(64))) Gate;

@@ -54,18 +54,6 @@ cdef class Gates:
     def is_suspended(self, int row):
         return gate_is_suspended(self.at(row))
 
-    def freeze(self, int row):
-        return gate_freeze(self.at(row))
-
-    def thaw(self, int row):
-        return gate_thaw(self.at(row))
-
-    def is_frozen(self, int row):
-        return self.at(row).is_frozen != 0
-
-    def process(self, int row):
-        return self.at(row).process
-
     def has_company(self, int row):
         return self.at(row).has_company != 0
 

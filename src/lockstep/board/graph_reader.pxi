@@ -132,7 +132,7 @@ cdef int post_task(Reader *reader) except -1 nogil:
     head.order = word(reader, INT64_MAX) + part.tail + (loop.order_step * head.turn if loop else 0)
     cdef int64_t flags = word(reader, INT_MAX), output = word(reader, reader.slots)
     head.builtin, head.wide, head.agents_only = flags & BUILTIN, flags & WIDE, flags & AGENTS_ONLY
-    head.sums = flags & SUMS
+    head.sums, head.is_bundled = flags & SUMS, (flags & BUNDLED) != 0
     head.output_count = word(reader, reader.slots - output + 1)
     head.input_count = length(reader)
     head.edge_count = head.input_count + length(reader)

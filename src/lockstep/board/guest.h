@@ -11,7 +11,7 @@ enum { GUEST_RETRY_NS = 50000 };
 static Gate *own_gate;
 static timer_t loan_timer;
 static int threads_fd;
-static volatile sig_atomic_t may_be_suspended;
+static volatile sig_atomic_t may_be_suspended, is_timed;
 static long threads_before;  /* When the request began, with the CPU time of all but this one. */
 static int64_t others_before_ns;
 
@@ -20,6 +20,7 @@ static int64_t gate_now_ns(void) { return seconds_now() * SECOND_NS; }
 static double guest_suspended_s(void) { return own_gate ? own_gate->suspended_ns * 1e-9 : 0; }
 
 static void end_loan_in(long ns) {
+    is_timed = ns > 0;
     timer_settime(loan_timer, 0, &(struct itimerspec){.it_value.tv_nsec = ns}, NULL);
 }
 
@@ -54,7 +55,6 @@ static void give_up_core(int is_done) {
     Gate *gate = own_gate;
     may_be_suspended = 0;
     if (is_done) gate->word -= GATE_REQUEST;
-    if (is_done && gate->word & GATE_LENDER) end_loan_in(0);
     if (atomic_fetch_and(&gate->word, ~GATE_LENDER) & GATE_LENDER) gate_wake(gate);
     gate->word &= ~GATE_AWAKE;
 }
@@ -81,21 +81,19 @@ static void guest_enter(void) {
     may_be_suspended = 1;
 }
 
-/* A task may have blocked the signal, and so have kept the core from its host. */
+/* The next request may be a user's task, which no signal must reach. */
 static void guest_leave(void) {
-    sigset_t own, blocked;
     give_up_core(1);
+    if (is_timed) end_loan_in(0);
     own_gate->has_company = 0;
-    sigemptyset(&own), sigaddset(&own, GATE_SIGNAL);
-    pthread_sigmask(SIG_UNBLOCK, &own, &blocked);
-    if (sigismember(&blocked, GATE_SIGNAL)) own_gate->has_refused = 1;
 }
 
+/* A loan ends also if the guest has meanwhile got its own core back, and then goes on there. */
 static void suspend(int signal) {
     Gate *gate = own_gate;
     uint32_t word = gate->word;
     int error = errno;
-    if (!(word & GATE_HOSTED && word & GATE_AWAKE)) return;
+    if (!(word & (GATE_HOSTED | GATE_LENDER) && word & GATE_AWAKE)) return;
     if (!may_be_suspended || is_locking) {
         end_loan_in(GUEST_RETRY_NS);
     } else if (has_company()) {
@@ -114,7 +112,6 @@ static int guest_join(Gate *gate) {
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = GATE_SIGNAL};
     event._sigev_un._tid = gate->process = getpid();
     is_locking = 0;  // Its first use may allocate memory, which the handler must not.
-    all_locking = &gate->locks;
     own_gate = gate, threads_fd = open("/proc/self/task", O_RDONLY | O_CLOEXEC);
     sigaction(GATE_SIGNAL, &(struct sigaction){.sa_handler = suspend, .sa_flags = SA_RESTART}, NULL);
     return timer_create(CLOCK_MONOTONIC, &event, &loan_timer);
@@ -153,27 +150,9 @@ static void gate_host(Gate *gate, int is_hosted) {
     }
 }
 
-/* Takes the core from a worker that a signal has stopped. Returns whether it could. */
-static int gate_freeze(Gate *gate) {
-    if (gate->locks || !(gate->word & GATE_AWAKE)) return gate->is_frozen;
-    gate->is_frozen = 1, gate->shut_at_ns = gate_now_ns();
-    gate->word &= ~(GATE_AWAKE | GATE_LENDER);
-    gate_wake(gate);
-    return 1;
-}
-
-/* Returns whether it was frozen. */
-static int gate_thaw(Gate *gate) {
-    if (!gate->is_frozen) return 0;
-    gate->suspended_ns += gate_now_ns() - gate->shut_at_ns;
-    gate->word |= GATE_AWAKE;
-    gate->shut_at_ns = gate->is_frozen = 0;
-    return 1;
-}
-
 /* After the worker's death. A rank may be waiting for its loan to end. */
 static void gate_reset(Gate *gate) {
     gate->word &= GATE_HOSTED | GATE_BARRED;
-    gate->cpu = gate->process = gate->has_company = gate->locks = gate->is_frozen = 0;
+    gate->cpu = gate->process = gate->has_company = 0;
     gate_wake(gate);
 }

@@ -226,7 +226,7 @@ cdef struct Task:  # Its edges and outputs follow it.
     Loop *loop
     int64_t order, turn, output_bytes
     int missing, edge_count, input_count, output_count, hashed_count, call_bytes, name_bytes
-    bint builtin, wide, agents_only, sums
+    bint builtin, wide, agents_only, sums, is_bundled
     bint is_held, is_let_go  # By flow control.
     Edge *edges  # Its inputs, then its control-only dependences.
     Cell **outputs

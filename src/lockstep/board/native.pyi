@@ -137,6 +137,7 @@ class Job:
     outputs: int
     wide: bool
     builtin: bool
+    is_bundled: bool
     input_bytes: int
     def call(self) -> Call: ...
     def hold(self) -> bool:
@@ -415,13 +416,6 @@ class Gates:
         """For the agent: no further loans begin, or they may again. Returns whether one lasts."""
     def is_suspended(self, row: int) -> bool:
         """Whether the worker has a request, and neither its core nor a loan."""
-    def freeze(self, row: int) -> bool:
-        """Takes the core from a stopped worker, unless it has a board's lock."""
-    def thaw(self, row: int) -> bool:
-        """Gives the core back, and returns whether it had been taken so."""
-    def is_frozen(self, row: int) -> bool: ...
-    def process(self, row: int) -> int:
-        """As the worker has said."""
     def has_company(self, row: int) -> bool:
         """Whether the worker cannot be suspended, since it has threads or child processes."""
     def have_refused(self) -> bool:

@@ -87,7 +87,7 @@ cdef extern from "bell.h" nogil:
 
 cdef extern from "guest.h" nogil:
     ctypedef struct Gate:
-        int process, cpu, is_frozen
+        int process, cpu
         short has_company, has_refused
 
     Gate *own_gate
@@ -101,8 +101,6 @@ cdef extern from "guest.h" nogil:
     bint gate_is_suspended(Gate *)
     double gate_suspended_s(Gate *)
     bint gate_bar(Gate *, bint is_barred)
-    bint gate_freeze(Gate *)
-    bint gate_thaw(Gate *)
     void gate_reset(Gate *)
     bint gate_evict(Gate *, int process)
 

@@ -19,6 +19,7 @@ cdef enum:
     WIDE = 2
     AGENTS_ONLY = 4
     SUMS = 8
+    BUNDLED = 16
     KINDS_MAX = 1024  # Tasks with further names share one prediction.
 
 
@@ -91,6 +92,9 @@ cdef class Packer:
         kind = name if name in self.kinds or len(self.kinds) < KINDS_MAX else "other tasks"
         self.counts[kind] = self.counts.get(kind, 0) + times
         cdef int flags = BUILTIN * task.builtin + WIDE * task.wide + SUMS * task.sums
+        flags += BUNDLED * task.is_bundled
+        if self.graph.is_bundled and not task.is_bundled:  # Shifts at such graphs get suspended.
+            flags |= AGENTS_ONLY
         # The one needs more rows, and the other's receipt must reach the agent.
         if task.wide or (result is not None and 0 <= result - task.output < task.outputs):
             flags |= AGENTS_ONLY

@@ -31,7 +31,6 @@ typedef struct {
 static __thread int is_host;         /* This thread is bound to a core: see bell.h. */
 /* It has a lock or waits for one, and so must not be suspended: see guest.h. */
 static __thread volatile int is_locking;
-static _Atomic int32_t *all_locking; /* In a worker: the same, added up over its threads. */
 static __thread int64_t lock_sleeps; /* How often this thread found the lock taken for long. */
 
 static double seconds_now(void) {
@@ -47,12 +46,6 @@ static void lock_init(Lock *lock) {
     pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
     pthread_mutex_init(&lock->mutex, &kind);
     pthread_mutexattr_destroy(&kind);
-}
-
-static void count_locking(int change) {
-    is_locking += change;
-    if (all_locking)
-        *all_locking += change;
 }
 
 /* Yields now and then, if the holder may be waiting for this very core. A guest that yields for
@@ -76,7 +69,7 @@ static int lock_spin(Lock *lock) {
    so that a pause of the whole machine costs only one. After a holder's death, glibc can leave the
    mutex taken for good, so the wait also ends once somebody has set `broken`. */
 static int lock_take(Lock *lock, int tenths_max, const volatile int *broken) {
-    count_locking(1);
+    is_locking++;
     int outcome = pthread_mutex_trylock(&lock->mutex);
     if (outcome == EBUSY)
         outcome = lock_spin(lock);
@@ -96,14 +89,14 @@ static int lock_take(Lock *lock, int tenths_max, const volatile int *broken) {
     if (outcome == 0)
         lock->taken = sched_getcpu() + 1;
     if (outcome != 0)
-        count_locking(-1);
+        is_locking--;
     return outcome == 0;
 }
 
 static void lock_release(Lock *lock) {
     lock->taken = 0;
     pthread_mutex_unlock(&lock->mutex);
-    count_locking(-1);
+    is_locking--;
 }
 
 static double process_seconds(void) {

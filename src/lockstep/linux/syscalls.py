@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import fcntl
-import itertools
 import os
 import platform
 import resource
@@ -40,9 +39,13 @@ def made_at(path: Path) -> float:
     return seconds + nanoseconds / 1e9 if mask & _STATX_BTIME and seconds else path.stat().st_ctime
 
 
+def signal_after_parent(number: int) -> None:
+    """For a fresh child: has the kernel signal it when the thread that started it ends."""
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(number))
+
+
 def die_with_parent(parent: int) -> None:
-    """For a fresh child: has the kernel kill it when the thread that started it ends."""
-    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    signal_after_parent(signal.SIGKILL)
     if os.getppid() != parent:
         os._exit(1)
 
@@ -186,16 +189,33 @@ def threads_below(pid: int) -> Iterator[int]:
 
 def signal_trees(pids: Iterable[int], number: int) -> None:
     """Signals some processes and all that they have started."""
-    threads = [thread for pid in pids for thread in threads_below(pid)]
     # None may act on another's death, such as on the end of its input.
-    numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
-    for each, thread in itertools.product(numbers, threads):
+    is_kill = number == signal.SIGKILL
+    _signal_all(stop_trees(pids) if is_kill else _threads_below_all(pids), number)
+
+
+def stop_trees(pids: Iterable[int]) -> list[int]:
+    """Returns the threads. It looks again, since one may have forked before its stop."""
+    pids, stopped = [*pids], dict[int, None]()
+    while new := [each for each in _threads_below_all(pids) if each not in stopped]:
+        stopped |= dict.fromkeys(new)
+        if not _signal_all(new, signal.SIGSTOP):
+            break
+    return [*stopped]
+
+
+def _threads_below_all(pids: Iterable[int]) -> list[int]:
+    return [thread for pid in pids for thread in threads_below(pid)]
+
+
+def _signal_all(threads: Iterable[int], number: int) -> bool:
+    """Returns whether any has got the signal."""
+    count = 0
+    for thread in threads:
         with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(thread, each)
-
-
-def has_runnable_thread(pid: int) -> bool:
-    return any(Thread(each).is_runnable() for each in threads_below(pid))
+            os.kill(thread, number)
+            count += 1
+    return count > 0
 
 
 def private_bytes(pid: int) -> int:

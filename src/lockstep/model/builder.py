@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import xxhash
 
 from lockstep.errors import ProgramError
-from lockstep.model import pickling, urgency
+from lockstep.model import bundled, pickling, urgency
 from lockstep.protocol.graph import Export, Graph, Imports, Task, View
 
 ELSEWHERE = -1
@@ -158,8 +158,8 @@ def address_of(label: str, source: int) -> int:
 
 
 class Builder:
-    def __init__(self) -> None:
-        self.graph = Graph()
+    def __init__(self, is_bundled: bool = False) -> None:
+        self.graph = Graph(is_bundled=is_bundled)
         self.rank = 0
         self.turn: Turn | None = None  # While the body of a loop is being declared.
         self._tasks = 0  # With every turn of a loop.
@@ -222,6 +222,8 @@ class Builder:
         blocks = self.blocks(count, bool(inputs) and all(each.reduced for each in self._used))
         self.count(1)
         task = Task(name, call, inputs, blocks[0].slot, count, self.rank, controls, wide=wide)
+        code = getattr(function, "function", function)  # Of a `lockstep.task`.
+        task.is_bundled = self.graph.is_bundled and bundled.is_bundled(code)
         task.depth = max((block.depth for block in self._used), default=0)
         for block in blocks:
             block.depth = task.depth + 1

@@ -4,7 +4,7 @@ import operator
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder, changed_files, look_ahead, storing, tally
+from lockstep.model import builder, bundled, changed_files, look_ahead, storing, tally
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
@@ -28,7 +28,7 @@ def unfold(
     steering: str = "",
 ) -> Graph:
     """`piece` is the previous piece for the simulation, and this step's for the analysis."""
-    builder.active = recorder = Builder()
+    builder.active = recorder = Builder(side in bundled_sides(program))
     around = program.neighbours_of(partition)
     arguments = (recorder, step, partition, program.partitions, around, piece, cores, program.steps)
     try:
@@ -51,6 +51,13 @@ def unfold(
         return recorder.finish()
     finally:
         builder.active = None
+
+
+def bundled_sides(program: Program) -> list[Side]:
+    """Those whose tasks Lockstep's own functions declare. A gang's ranks never count as such."""
+    is_own = bundled.is_bundled
+    simulates = is_own(program.start) and is_own(program.simulate)
+    return [Side.SIMULATION] * simulates + [Side.ANALYSIS] * is_own(program.analyse)
 
 
 def _add_name_check(recorder: Builder, step: AnalysisStep) -> None:

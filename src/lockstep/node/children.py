@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 import signal
 import socket
@@ -11,7 +10,7 @@ import sys
 from collections.abc import Coroutine, Sequence
 from typing import Any, Protocol
 
-from lockstep.linux import syscalls
+from lockstep.linux import lineage, syscalls
 from lockstep.net.link import Link
 
 STOPPED_FOR_S = 2.0
@@ -22,23 +21,57 @@ class Tasks(Protocol):
     def create_task(self, coro: Coroutine[Any, Any, Any], /) -> asyncio.Task[Any]: ...
 
 
+class Family:
+    """All processes below one child, in whatever session. None outlives the agent."""
+
+    def __init__(self) -> None:
+        self.mark = lineage.new_family()
+        self._reaper = subprocess.Popen(
+            ["/bin/sh", "-c", 'read _ || exec "$PYTHON" -IS "$SCRIPT" "$0"', str(self.mark or 0)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            cwd="/",
+            env=os.environ | {"PYTHON": sys.executable, "SCRIPT": lineage.__file__},
+            start_new_session=True,
+            preexec_fn=lambda: syscalls.signal_after_parent(signal.SIGCONT),
+        )
+
+    async def end(self, has_strays: bool) -> None:
+        """The search for strays reads all of the machine's processes."""
+        assert self._reaper.stdin is not None
+        if not has_strays:
+            self._reaper.kill()
+        self._reaper.stdin.close()
+        self._reaper.send_signal(signal.SIGCONT)  # It may have been stopped with the others.
+        await _exit_of(self._reaper)
+
+
 def spawn(
     module: str,
     arguments: Sequence[object],
     fds: Sequence[int],
     wrapper: Sequence[str] = (),
+    family: Family | None = None,
     **options: Any,
 ) -> tuple[subprocess.Popen[bytes], socket.socket]:
     """Runs `python -m module SOCKET_FD *arguments`, in a process group of its own."""
     ours, theirs = socket.socketpair()
     python = [*wrapper, sys.executable, "-P"]
+    agent = os.getpid()
+
+    def prepare() -> None:
+        syscalls.die_with_parent(agent)
+        if family and family.mark:
+            lineage.join_family(family.mark)
+
     with theirs:
         process = subprocess.Popen(
             [*python, "-m", module, str(theirs.fileno()), *map(str, arguments)],
             pass_fds=[theirs.fileno(), *fds],
             stdin=subprocess.DEVNULL,
             process_group=0,
-            preexec_fn=functools.partial(syscalls.die_with_parent, os.getpid()),
+            preexec_fn=prepare,
             **options,
         )
     syscalls.kill_group_with(process, process.pid)
@@ -53,6 +86,10 @@ async def reap(process: subprocess.Popen[bytes]) -> int:
     """Kills a child with all that it started, and returns its exit code."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
+    return await _exit_of(process)
+
+
+async def _exit_of(process: subprocess.Popen[bytes]) -> int:
     while (code := process.poll()) is None:
         await asyncio.sleep(0.005)
     return code

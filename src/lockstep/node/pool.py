@@ -27,7 +27,7 @@ from lockstep.node.core.node import Node
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Item
 from lockstep.node.core.scheduling.rows import Row
 from lockstep.node.disk_use import DiskUse
-from lockstep.node.gates import LOOKS_GENTLE, Gatekeeper
+from lockstep.node.gates import Gatekeeper
 from lockstep.node.replies import answers, claim_pieces
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
@@ -141,12 +141,14 @@ class Pool:
             folder, wrapper = "/", confining.wrapper(host.config, start)
         elif start.spec.is_gang:
             environment |= preload.environment()
+        self._family = children.Family() if self.mode == "real" else None
         with output_log.pipe_into(start.files.output_log) as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
                 inherited,
                 wrapper,
+                self._family,
                 cwd=folder,
                 env=environment,
                 stdout=log,
@@ -229,14 +231,12 @@ class Pool:
     def suspend(self, suspended: bool) -> None:
         self._suspended = suspended
         if self._keeper:
-            self._keeper.end_reliefs()
             self._keeper.bar(suspended)
         if not self._link.closed:  # Or else they are all being killed.
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
-        if self._keeper and not suspended:
-            for row in self._keeper.shut.intersection(self._placed):
-                self._keeper.freeze_again(row, self._placed[row].pid)
+            if suspended:
+                syscalls.stop_trees([self._server.pid])
+            else:
+                syscalls.signal_trees([self._server.pid], signal.SIGCONT)
 
     def private_bytes(self) -> int:
         return syscalls.private_bytes(self._server.pid)
@@ -247,23 +247,15 @@ class Pool:
             return
         if not self._link.closed:
             yield self._server.pid
-        shut = self._keeper.shut if self._keeper else ()  # Those may be frozen.
-        for worker in (each for each in self._workers.values() if each.place not in shut):
+        for worker in self._workers.values():
             ran_s = now - self._row(worker.rows[0]).started_at if worker.rows else 0.0
             if worker.pid and ran_s > 1:
                 yield worker.pid
-                self._relieve_guest_of(worker, ran_s)
                 if len(set(worker.hosts)) > 1 and self._timeouts < (
                     count := silent_hosts.timeouts()
                 ):
                     self._timeouts = count
                     self._host.tasks.create_task(self._look_for_cuts(worker))
-
-    def _relieve_guest_of(self, host: Worker, ran_s: float) -> None:
-        core = host.place - len(self._host.cpus) if isinstance(host.place, int) else -1
-        guest = self._placed.get(core)
-        if self._keeper and guest and guest.rows:
-            self._keeper.relieve(core, host.pid, guest.pid, ran_s)
 
     async def _look_for_cuts(self, launcher: Worker) -> None:
         nodes = await asyncio.to_thread(silent_hosts.unanswered, launcher.hosts)
@@ -276,10 +268,10 @@ class Pool:
         worker = self._placed.get(row)
         if not (self._keeper and worker and worker.rows and self._item(row) is item):
             return
-        is_awake = self._keeper.evict(row, worker.pid, looks > LOOKS_GENTLE) or (
+        is_awake = self._keeper.gates.evict(row, worker.pid) or (
             self._awaits_sleep and not worker.falls_asleep()
         )
-        if is_awake and looks < _LOOKS_MAX:
+        if is_awake and looks < _LOOKS_MAX and not self._keeper.gates.has_company(row):
             asyncio.get_running_loop().call_later(TIMER_STEP_S, self._evict, row, item, looks + 1)
             return
         if is_awake:
@@ -296,8 +288,6 @@ class Pool:
         """The gates that were shut for a request that has ended, or for its suspension."""
         row, table = self._row(index), self._host.node.table
         if not isinstance(row.item, GangTurn):
-            if self._keeper:
-                self._keeper.end_relief(index % len(self._host.cpus))
             if not self._is_gang:
                 self._open(index)
         elif row.item.turn.gates:
@@ -390,11 +380,14 @@ class Pool:
         self._host.tasks.create_task(self._bury_server())
 
     async def _bury_server(self) -> None:
-        # While it lives, it leads to the processes that have left its group, perhaps frozen.
+        has_strays = not (self._stopping and self._loaded)  # Or else the server leads to them all.
         syscalls.signal_trees([self._server.pid], signal.SIGKILL)
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
-        self._server_fate = self._describe_exit(await children.reap(self._server))
+        fate = self._describe_exit(await children.reap(self._server))
+        if self._family:
+            await self._family.end(has_strays)
+        self._server_fate = fate
         if not self._stopping:
             self._tell(events.ProgramDied(self._run, self._server_fate + self._last_words))
         for worker in list(self._workers.values()):

@@ -21,6 +21,7 @@ class _Sleep:
     timer: asyncio.TimerHandle | None = None
     suspended_at: float | None = None
     earlier_s: float = 0.0
+    is_ended: bool = False
 
     def suspended_s(self, now: float) -> float:
         return self.earlier_s + (0.0 if self.suspended_at is None else now - self.suspended_at)
@@ -56,6 +57,12 @@ class TimerPool(UnpinnedPool):
         self._set_timer(row)
         if suspended:
             asyncio.get_running_loop().call_soon(self._confirm, row, sleep)
+
+    def end_task(self, row: int) -> None:
+        """Only its sleep can be ended, since the worker serves all rows."""
+        if sleep := self._sleeps.get(row):
+            sleep.is_ended = True
+            self._set_timer(row)
 
     def stop(self) -> None:
         """No order comes any more, and only its timer frees a row."""
@@ -105,4 +112,5 @@ class TimerPool(UnpinnedPool):
         if sleep.reply and sleep.suspended_at is None:
             # From when it got its row: a real core would not have queued for a shared worker.
             due = self._row(row).started_at + sleep.earlier_s + sleep.reply.usage.wall_s
-            sleep.timer = loop.call_at(due + TIMER_STEP_S, self._finish, row, sleep.reply)
+            due = loop.time() if sleep.is_ended else due + TIMER_STEP_S
+            sleep.timer = loop.call_at(due, self._finish, row, sleep.reply)

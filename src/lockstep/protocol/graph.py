@@ -84,6 +84,7 @@ class Task(Struct, array_like=True, gc=False, omit_defaults=True):
     builtin: bool = False  # The runtime's own: it is never shipped, and is not useful work.
     depth: int = 0  # How many tasks of its own partition lead up to it, one after another.
     sums: bool = False  # It adds up its inputs, in order, which the board may do in its place.
+    is_bundled: bool = False  # It runs no code of a user's, so it may be suspended.
 
 
 class View(Struct, array_like=True, gc=False):
@@ -134,6 +135,7 @@ class Graph(Struct, gc=False):
     kept: dict[str, int] = {}  # This step's piece, or the state that its analysis carries on.
     result: int | None = None  # On partition 0 of the analysis: the packed result.
     validity: Validity | None = None
+    is_bundled: bool = False  # Lockstep's own function has declared it.
 
     @property
     def width(self) -> int:

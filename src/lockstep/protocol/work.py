@@ -37,6 +37,7 @@ class Call(Message):
     seat: int = 0  # Where it gets memory.
     is_quiet: bool = False  # It has run before, and what it prints is in the log.
     is_canonical: bool = False  # For such a run. Its outputs then serve only to be compared.
+    is_bundled: bool = False  # See `graph.Task`.
 
 
 class Unfold(Message):
@@ -217,6 +218,7 @@ class Loaded(Message):
     release: str = ""  # Of the code that is installed now, and so of what it has imported.
     is_malleable: bool = False
     is_lasting: bool = False
+    bundled: list[Side] = []  # Lockstep's own functions declare these programs' tasks.
 
 
 class Forked(Message):

@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Collection
 
-from lockstep.linux import syscalls
+from lockstep.linux import lineage, syscalls
 
 _PR_SET_CHILD_SUBREAPER = 36
 _ENDING_S = 2.0
@@ -25,9 +25,11 @@ class Orphans:
         adopted = syscalls.children_of(os.getpid()).difference(self._earlier, own)
         return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
 
-    def kill(self, own: Collection[int] = ()) -> None:
+    def kill(self, own: Collection[int] = (), branch: int | None = None) -> None:
+        """All of them, or those of one `lineage` branch."""
         known = {*own}
-        while found := self.beside(known):  # One may have forked while it was being killed.
+        # One may have forked while it was being killed.
+        while found := {n for n in self.beside(known) if branch in (None, lineage.marks_of(n)[0])}:
             kill_children(found)
             known |= found
 

@@ -21,10 +21,11 @@ from msgspec import json, structs
 from lockstep.board import Gates
 from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
-from lockstep.linux import oom, syscalls
+from lockstep.linux import lineage, oom, syscalls
 from lockstep.model import symbols
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
+from lockstep.model.unfold import bundled_sides
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.release import release
@@ -45,6 +46,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) 
     syscalls.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.
+    os.environ.pop("PYTHONUNBUFFERED", None)  # Such a Python drops what a short write leaves over.
     program = None
     if loaded is None:
         try:
@@ -56,7 +58,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) 
             is_local = execute.may_be_local(error.__context__ or error)
             agent.sendall(frame(Raised(str(error), may_be_local=is_local)))
             return
-        loaded = Loaded(program.ranks_max)
+        loaded = Loaded(program.ranks_max, bundled=bundled_sides(program))
         if isinstance(gang := program.simulate, Gang):
             loaded.is_malleable, loaded.is_lasting = bool(gang.malleable), bool(gang.lasting)
         prints.flush()  # Or each worker would print the rest again.
@@ -167,6 +169,7 @@ class _Server:
             return
         try:
             syscalls.die_with_parent(server)
+            lineage.begin_branch(request.worker + 1)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             for inherited in (self._agent, self._signals, self._signal_sink):
@@ -203,10 +206,8 @@ class _Server:
             if ended:
                 code = os.waitstatus_to_exitcode(status)
                 worker = self._workers.pop(pid)
-                if worker not in self._launchers:  # Its task may have been frozen with them.
-                    syscalls.signal_trees(self._orphans.beside(self._workers), signal.SIGCONT)
-                elif code < 0:
-                    self._orphans.kill(self._workers)  # Its ranks, and what those have started.
+                if code < 0 or worker not in self._launchers:  # Or else it has done that itself.
+                    self._orphans.kill(self._workers, branch=worker + 1)  # Before its rows go.
                 self._launchers.discard(worker)
                 self._agent.sendall(frame(Exited(worker, code)))
         self._orphans.beside(self._workers)

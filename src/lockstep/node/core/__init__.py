@@ -5,7 +5,7 @@ From the top down. Each line imports only from the lines below it.
     node                             The whole
     meters, overruns, task_failures  What it reports; tasks that take long; tasks that fail
     run, attempt                     One run on it, and one generation of that run
-    gang/ preemption                 Ranks that wait for each other; suspending a task for another
+    gang/ preemption, freezes        Ranks that wait for each other; making way for a task or a run
     replication/ stealing/ metrics/  Copies on two machines; tasks on other nodes; measuring
     scheduling/                      Which task gets a core
     events                           What the shell tells the node

@@ -1,13 +1,14 @@
-"""Suspends long tasks for more urgent ones: those of an overdue result, and the simulation's.
+"""Takes cores from long tasks for more urgent ones: an overdue result's, and the simulation's.
 
-The urgent task becomes the core's host, and the other goes on afterwards, so no work is lost.
+A bundled task is suspended: the urgent one becomes the core's host, and the other goes on
+afterwards. A user's task makes way only for an overdue result, by being ended and repeated.
 See journal/suspending-tasks.md.
 """
 
 import heapq
 from collections.abc import Iterator, Sequence
 
-from lockstep.node.core.effects import Effect, SuspendTask
+from lockstep.node.core.effects import Effect, EndTask, SuspendTask
 from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
@@ -15,6 +16,7 @@ from lockstep.node.core.scheduling.rows import Row, Yield
 from lockstep.node.core.scheduling.steps import SHORT_S
 
 _LONG_S = 1.0  # A task is waited for if it is due to end sooner, and has not yet run for so long.
+_ENDED_S_MAX = 15.0  # P5 covers no longer steps, and a longer task would lose too much.
 _LOOKED_AT_MAX = 64
 
 
@@ -22,27 +24,46 @@ class Preemption:
     def __init__(self, table: CoreTable, out: list[Effect]) -> None:
         self._table, self._out = table, out
         self._has_asked = False  # Some task has been, and has yet to go on or end.
+        self._freed: dict[int, str] = {}  # The cores of tasks that it has ended, with their runs.
+
+    def on_died(self, row: Row) -> None:
+        if row.yielding is Yield.ENDING:
+            self._freed[row.index] = _run_of(row)
+
+    def fill_freed(
+        self, lanes: Sequence[ReadyQueue], step: int, now: float
+    ) -> Iterator[tuple[Row, Item]]:
+        """Before free cores are given out, or an ended task could get its own again."""
+        free = (row.index for row in self._table.free)
+        cores = [core for core in free if self._freed.get(core) == lanes[0].tenant[0]]
+        for core, task in zip(cores, self._urgent(lanes, step) if cores else (), strict=False):
+            task.lane.discard(task)
+            yield self._table.host(task, [core], now), task
 
     def serve_result(
         self, lanes: Sequence[ReadyQueue], step: int, seen: Sequence[Sighting], now: float
     ) -> Iterator[tuple[Row, Item]]:
         """After free cores are given out. Tasks of one run's `lanes` are urgent up to `step`."""
         table, run = self._table, lanes[0].tenant[0]
-        begun = {_call_of(item) for item in table.items_of(run) if item.lane not in lanes} - {None}
-        urgent = [] if table.free else _urgent(lanes, step)
-        # One that an earlier attempt is still running will get those outputs from the memo.
-        urgent = [task for task in urgent if _call_of(task) not in begun]
-        coming = (row for row in self._rows(Yield.ASLEEP, Yield.ASKED) if _run_of(row) == run)
+        urgent = [] if table.free else self._urgent(lanes, step)
+        states = (Yield.ASLEEP, Yield.ASKED, Yield.ENDING)
+        coming = (row for row in self._rows(*states) if _run_of(row) == run)
         for row, task in zip(coming, urgent[:], strict=False):
             urgent.remove(task)
             if row.yielding is Yield.ASLEEP:
                 task.lane.discard(task)
                 yield table.host(task, [row.index], now), task
-        running = {*self._rows(Yield.NO)} if urgent else set()
-        own = (each for each in seen if each.run == run and each.row in running)
-        victims = [each for each in own if each.step > step and _is_worth_suspending(each)]
-        for victim in sorted(victims, key=lambda each: (-each.step, each.ran_s))[: len(urgent)]:
-            self._ask(victim.row)
+        running = {*self._rows(Yield.NO, Yield.REFUSED)} if urgent else set()
+        own = (each for each in seen if each.row in running)
+        victims = [each for each in own if each.step > step and _may_make_way(each)]
+        victims.sort(key=lambda each: (not _may_sleep(each.row), -each.step, each.ran_s))
+        for victim in victims[: len(urgent)]:
+            if _may_sleep(victim.row):
+                self._ask(victim.row)
+            elif ended := victim.task():
+                ended.is_void = ended.has_made_way = True
+                victim.row.yielding = Yield.ENDING
+                self._out.append(EndTask(run, victim.row.index))
 
     def recall_loans(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """After free cores are given out: the simulation takes its own back from the analysis.
@@ -66,12 +87,19 @@ class Preemption:
 
     def resume(self) -> None:
         """Last of all: lets those go on whose cores no urgent task has wanted."""
+        self._freed.clear()
         if not self._has_asked:
             return
         for row in self._rows(Yield.ASLEEP):
             row.yielding = Yield.NO
             self._out.append(SuspendTask(_run_of(row), row.index, False))
         self._has_asked = any(row.yielding is not Yield.NO for row in self._table.taken())
+
+    def _urgent(self, lanes: Sequence[ReadyQueue], step: int) -> list[Item]:
+        """One that an earlier attempt is still running will get those outputs from the memo."""
+        running = self._table.items_of(lanes[0].tenant[0])
+        begun = {_call_of(item) for item in running if item.lane not in lanes} - {None}
+        return [task for task in _ready_up_to(lanes, step) if _call_of(task) not in begun]
 
     def _owed_to(self, lane: ReadyQueue) -> int:
         is_narrow = lane.heap and not lane.heap[0][2].wide
@@ -100,7 +128,7 @@ def _is_loan(row: Row, analysis: ReadyQueue) -> bool:
     """A short task ends too soon to be worth a signal."""
     task = _item(row)
     is_long = isinstance(task, OwnTask | StolenTask) and task.predicted_s > SHORT_S
-    return is_long and task.lane is analysis and not task.wide
+    return is_long and task.lane is analysis and task.may_be_guest
 
 
 def _call_of(item: Item) -> object:
@@ -109,12 +137,18 @@ def _call_of(item: Item) -> object:
     return None
 
 
-def _is_worth_suspending(seen: Sighting) -> bool:
+def _may_sleep(row: Row) -> bool:
+    return _item(row).is_bundled and row.yielding is Yield.NO
+
+
+def _may_make_way(seen: Sighting) -> bool:
+    if seen.row.item is not seen.item or seen.item.wide:
+        return False
     is_long = max(seen.item.predicted_s - seen.ran_s, seen.ran_s) > _LONG_S
-    return is_long and seen.row.item is seen.item and not seen.item.wide
+    return is_long and (_may_sleep(seen.row) or seen.ran_s < _ENDED_S_MAX)
 
 
-def _urgent(lanes: Sequence[ReadyQueue], step: int) -> list[Item]:
+def _ready_up_to(lanes: Sequence[ReadyQueue], step: int) -> list[Item]:
     """A shift might go on to later steps, so a task from the board is taken into the queue."""
     found = []
     for lane in (each for each in lanes if each.open):

@@ -18,6 +18,7 @@ from lockstep.node.core.effects import (
     StartProgram,
     StopProgram,
 )
+from lockstep.node.core.freezes import Freezes
 from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.launchers import Launchers
 from lockstep.node.core.hardware import Hardware
@@ -92,6 +93,7 @@ class NodeRun:
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.loaded = Loaded()
         self.launchers = Launchers(record.id, out)
+        self.freezes = Freezes()
         self.busy_s = self.paused_s = 0.0
         self.inspected: set[int] = set()  # For its meter.
         self._me = me
@@ -148,7 +150,7 @@ class NodeRun:
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._altered_in, self._tells_waits = None, False
-            self._gang_failures = Failures(self._me.name)
+            self._gang_failures, self.freezes = Failures(self._me.name), Freezes()
             self.lookahead = MemoryWindow(self._hardware.memory_bytes)
         # Within an attempt a spec changes only for steps that have not begun, as by a steer.
         is_outdated = record.doubts != old.doubts or (fresh and record.spec != old.spec)
@@ -468,6 +470,13 @@ class NodeRun:
             cause, thrift = f"ran out of memory, and {how}", self.lookahead.thrift
             self._announce(Broken(self.record.id, self.record.generation, "", cause, thrift))
         return bool(how)
+
+    def repeat_turn(self, turn: GangTurn) -> None:
+        if self.is_current(turn):
+            cause = f"has frozen its ranks for another run, so step {turn.step} is repeated"
+            self._announce(
+                Broken(self.record.id, self.record.generation, cause=cause, is_outside=True)
+            )
 
     def _on_gang_failed(self, failure: Failure) -> None:
         mishap, outcome = self._gang_failures.judge(failure, self.record)

@@ -46,6 +46,19 @@ class TaskFailures:
             lost_s = min(item.predicted_s / 2 + _FORK_S, 1.0) / self._cores
             self._tell_leader(Mishap(run.record.id, run.record.generation, lost_s, hangs=False))
 
+    def on_void(self, run: NodeRun, item: Item) -> None:
+        """Nobody is to blame, and it counts as no try."""
+        assert run.attempt is not None
+        item.is_void = False
+        if isinstance(item, GangTurn):
+            run.repeat_turn(item)
+        elif isinstance(item, StolenTask):
+            run.attempt.shipping.give_back(item, [], None, is_untried=True)
+        elif isinstance(item, Rerun):
+            run.attempt.reruns.on_ended(item, None)
+        else:
+            item.lane.push(item)
+
     def on_raised(
         self,
         run: NodeRun,

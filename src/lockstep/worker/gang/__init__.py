@@ -3,7 +3,7 @@
 In reading order:
 
     The launcher        service, launcher, forking, seating, scratch, departures, stragglers,
-                        relief, lasting
+                        lasting
     A rank              rank, messages, baton, executable, probe
     Its connections     mpi/, links/
     Its output          files/

@@ -16,7 +16,7 @@ from lockstep.linux import preload, syscalls
 # As in C.
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
-_FIELDS += ["is_void", "may_roam", "thread", "inbox", "taken_ns"]
+_FIELDS += ["is_void", "may_roam", "thread", "inbox", "taken_ns", "awaits_guest"]
 _FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
 _SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 
@@ -88,6 +88,10 @@ class Batons:
     def waits(self) -> list[int]:
         """How often each rank has let others have its core, which is how it waits for them."""
         return [*map(int, self._seats["waits"])]
+
+    def awaiting_guests(self) -> list[bool]:
+        """Whether a task has each rank's core, for a loan or from before the turn."""
+        return [*map(bool, self._seats["awaits_guest"])]
 
     def take_waits_s(self) -> list[tuple[float, float]]:
         """For how long each seat has polled, and lent, since the last call. All must be parked."""

@@ -4,6 +4,7 @@ To its agent it is one worker, and each turn is one wide task.
 """
 
 import functools
+import itertools
 import os
 import selectors
 import signal
@@ -48,7 +49,6 @@ from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Aborted
 from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
 from lockstep.worker.gang.rank import RankProcess
-from lockstep.worker.gang.relief import SLICE_S, Relief
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.seating import Child, Seating, await_sleep
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
@@ -120,7 +120,6 @@ class Launcher:
         self._children: list[Child] = []
         gates = agent.gates if agent else None
         self.seating = Seating(self._children, self._batons, gates, first, self._tell, self._mourn)
-        self.relief = Relief(gates, self._tell)
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
         if agent:
@@ -181,10 +180,7 @@ class Launcher:
         finally:
             self.seating.close()
             self._pass_on()
-        turned = self.seating.account_for(reports, self._may_replay)
-        self.relief.usual_s = turned.turn_s
-        turned.may_lend &= not self.relief.is_frequent
-        return turned
+        return self.seating.account_for(reports, self._may_replay)
 
     def abandon(self) -> None:
         """Within a turn: makes every wait of the ranks fail, so that they leave `main`."""
@@ -345,15 +341,11 @@ class Launcher:
             os._exit(1)
 
     def _await_reports(self, turn: work.Turn) -> list[RankReport]:
-        began_at = whole_at = time.monotonic()
-        look_at = began_at + _WATCH_EVERY_S
+        whole_at = time.monotonic()
+        look_at = whole_at + _WATCH_EVERY_S
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, bool(turn.launch))
         while not all(child.report for child in self._children):
-            self.relief.freeze_company(cores := self.seating.hosted_cores())
-            if self.relief.give_slice(turn, cores, self._pids()):
-                self._serve_for(SLICE_S)
-            else:
-                self._serve()
+            self._serve()
             self.seating.seat_joiners()
             if not self._wiring.connection_error():
                 whole_at = time.monotonic()
@@ -363,7 +355,6 @@ class Launcher:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
                 self._look_for_late_ranks(stragglers)
-                self.relief.look(turn, time.monotonic() - began_at, stragglers.stands_still)
         reports = [child.report for child in self._children if child.report]
         if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
             self._look_for_lost_connections()
@@ -420,7 +411,8 @@ class Launcher:
             for seat, child in enumerate(self._children)
             if not (child.report or seat in self.seating.queued)
         }
-        if news := stragglers.look(busy, self._waits()):
+        lending = itertools.compress(self._ranks, self._batons.awaiting_guests())
+        if news := stragglers.look(busy, self._waits(), lending):
             self._tell(news)
         if self._is_linked:  # If their library never yields, a wait looks like work.
             are_closing = all(child.is_closing for child in self._children)

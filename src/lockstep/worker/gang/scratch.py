@@ -9,7 +9,7 @@ from pathlib import Path
 
 from lockstep import locks
 from lockstep.folders import remove_tree
-from lockstep.linux import memory_folder
+from lockstep.linux import lineage, memory_folder
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 _ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE) or memory_folder.root()), "lockstep-gang-"
@@ -32,6 +32,7 @@ class Scratch:
             cwd="/",
             env={"PATH": os.defpath},
             start_new_session=True,
+            preexec_fn=lineage.leave_family,
         )
         self._lock = locks.hold_folder(self.path)
 

@@ -68,7 +68,7 @@ class Seating:
         self._first_rows = turn.present or [*range(len(turn.cpus))]
         self._held_since = dict.fromkeys(self._first_rows, self._began_at)
         self._offered, self._recalled = [], set()
-        cores, until = self.hosted_cores(), self._began_at + _EVICTING_S
+        cores, until = self._hosted_cores(), self._began_at + _EVICTING_S
         while self._gates and sum(map(self._gates.evict, cores)) and time.monotonic() < until:
             time.sleep(_NAP_S)
 
@@ -128,7 +128,7 @@ class Seating:
             for seat in self._awake_on(row):
                 self._batons.should_leave(seat)[0] = True
 
-    def hosted_cores(self) -> list[int]:
+    def _hosted_cores(self) -> list[int]:
         return [self._turn.gates[row] for row in self._held_since] if self._turn.gates else []
 
     def close(self) -> None:

@@ -15,7 +15,6 @@ from lockstep.worker.gang.lasting import Dismissed
 from lockstep.worker.gang.launcher import Agent, Launcher
 from lockstep.worker.gang.messages import receive
 from lockstep.worker.gang.mpi.meetings import is_of_a_meeting
-from lockstep.worker.gang.relief import is_a_standstill
 from lockstep.worker.handover import Handover
 
 
@@ -101,11 +100,8 @@ class Service:
         if isinstance(request, work.Dismiss):
             raise Dismissed
         if isinstance(request, work.Fenced) and request.topic and (launcher := self._launcher):
-            if is_a_standstill(request):
-                launcher.relief.hear(request)
-            else:
-                listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
-                listener.hear(request)
+            listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
+            listener.hear(request)
         if isinstance(request, work.Offer | work.Recall) and self._launcher:
             self._launcher.seating.hear(request)
         return request

@@ -4,7 +4,7 @@ import os
 import re
 import signal
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from lockstep.errors import ProgramError
@@ -14,7 +14,6 @@ from lockstep.protocol.work import Straggling
 from lockstep.worker.gang import proc
 
 _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
-_STILL_SHARE = 0.1  # Polling for a lock takes less.
 _WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy too.
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
@@ -45,16 +44,19 @@ class Stragglers:
         self._weight = _IN_LAUNCH if is_launch else 1.0
         self._seen: dict[int, tuple[_Activity, float]] = {}  # With how long it has been stuck.
         self._looked_at = time.monotonic()
-        self.stands_still = False  # Some rank has hardly run, and has not waited for another.
         self.is_pausing = False  # Some rank slept for a set time, or read or wrote.
         self.is_working = False  # At the last look, some rank was getting on by itself.
 
-    def look(self, pids: Mapping[int, int], waits: Mapping[int, int]) -> Straggling | None:
-        """`pids` has the ranks that have not ended their turn."""
+    def look(
+        self, pids: Mapping[int, int], waits: Mapping[int, int], lending: Iterable[int] = ()
+    ) -> Straggling | None:
+        """`pids` has the ranks that have not ended their turn. Those `lending` await a task."""
         before_at, self._looked_at = self._looked_at, time.monotonic()
         elapsed_s = min(self._looked_at - before_at, _UNSEEN_S_MAX)
         before, self._seen, computing = self._seen, {}, 0
-        self.is_working = self.is_pausing = self.stands_still = False
+        self.is_working = self.is_pausing = False
+        if any(waits[rank] == self._waits[rank] for rank in lending):
+            pids, self.is_working = {}, True  # A task is late, and holds up these ranks.
         for rank in (each for each in pids if waits[each] == self._waits[each]):
             now = _activity(pids[rank])
             then, stuck_s = before.get(rank, (None, 0.0))
@@ -67,7 +69,6 @@ class Stragglers:
                 stuck_s += elapsed_s * (IN_DOUBT if now.sleeps else self._weight)
             self.is_working |= bool(then and (now.sleeps or now.is_busy_since(then, elapsed_s)))
             self.is_pausing |= bool(then and (now.sleeps or now.traffic != then.traffic))
-            self.stands_still |= bool(then and now.cpu_s - then.cpu_s < _STILL_SHARE * elapsed_s)
             self._seen[rank] = now, stuck_s
         self._waits = waits
         times_s = [stuck_s for _, stuck_s in self._seen.values()]

@@ -16,8 +16,8 @@ from lockstep.protocol.work import Offer, Recall, Turned
 _WAITS_MIN = 0.03  # Of the ranks' time. In fewer, a guest would only hold up its result.
 _LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
 _NO_LOANS = (
-    "a task could not be suspended, since it has threads or child processes, blocks a signal or "
-    "may hold a lock for which a rank sleeps. So the analysis no longer runs while the ranks wait"
+    "a task could not be suspended, since it has threads or child processes. "
+    "So the analysis no longer runs while the ranks wait"
 )
 
 
@@ -70,6 +70,13 @@ class Division:
             return 0.0
         return table.owned[self._analysis.lane.tenant] - self._lent()
 
+    def may_overlap(self, table: CoreTable) -> bool:
+        """Whether a turn could begin at once, with the analysis going on in its waits."""
+        lane = self._analysis.lane
+        begun = (row.item for row in table.rows if row.item and row.item.lane is lane)
+        tasks = (*begun, *(entry[2] for entry in lane.heap[:1]))
+        return self._lane.hosts and self._lane.has_guests and all(t.is_bundled for t in tasks)
+
     def begin_turn(
         self, figures: Figures, step_s: float, tell: Callable[[Offer | Recall], None] | None
     ) -> None:
@@ -89,7 +96,8 @@ class Division:
         self._waiting = turn.waits_s / (turn.turn_s or 1) * has_waits
 
     def _may_suspend(self, record: RunRecord) -> bool:
-        return self._may_lend and record.spec.policy.name == "auto" and record.spec.policy.lends
+        is_auto = record.spec.policy.name == "auto" and record.spec.policy.lends
+        return is_auto and self._may_lend and self._analysis.lane.is_bundled
 
     def _lent(self) -> float:
         return _LOANS_YIELD * self._waiting * self._lane.has_guests

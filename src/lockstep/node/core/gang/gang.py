@@ -6,7 +6,7 @@ so that no rank spins while another node lacks the step's credit, or is busy wit
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from msgspec import structs
 
@@ -23,7 +23,7 @@ from lockstep.node.core.gang.states import Event, State
 from lockstep.node.core.gang.stint import Stint
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
-from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
+from lockstep.node.core.scheduling.ready_queue import GangTurn
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import work
 from lockstep.protocol.gang import (
@@ -91,7 +91,7 @@ class Gang:
         self.division.arrange(self.record, table, program.is_malleable)
         if stint is not None:
             self.division.fit(self.record, table, len(stint.ranks), stint.step, now)
-            if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
+            if stint.state is State.RESTING and self._is_ready(stint, table, now):
                 if not self.division.pauses:
                     self._keeps_rows_until = now + sharing.FENCE_S
                     self._out.append(SettleAgain(sharing.FENCE_S))
@@ -203,9 +203,8 @@ class Gang:
         part = self._part(f"{name} end", b"", Figures())
         self._fences.enter(stint.layout.nodes, part, lambda _: self.launchers.discard(name))
 
-    def _is_ready(
-        self, stint: Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
-    ) -> bool:
+    def _is_ready(self, stint: Stint, table: CoreTable, now: float) -> bool:
+        owned, running = table.owned, table.running
         if stint.has_left:
             return True
         if self._is_lasting and self.launchers and not stint.turns:
@@ -223,7 +222,7 @@ class Gang:
             return False
         cores = sum(owned[tenant] for tenant in analysis.family)
         shares = self._lane.is_malleable and cores > 1 and not self.division.is_overdue
-        overlaps = shares or (self._lane.hosts and self._lane.has_guests)
+        overlaps = shares or self.division.may_overlap(table)
         if overlaps and self._analysis.computed_through() >= stint.step - 2:
             return True
         spare = max(0, cores - rows)

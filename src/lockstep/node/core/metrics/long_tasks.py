@@ -95,13 +95,17 @@ class LongTaskWatch:
             for tasks in by_run.values()
         ]
 
-    def forget(self, item: Item) -> None:
-        """The item has ended. Until the next look, a sighting would keep its inputs in memory."""
-        self._seen = {key: seen for key, seen in self._seen.items() if seen.item is not item}
+    def forget(self, item: Item) -> float:
+        """The item has ended. Returns how long its last task was seen to run.
 
-    def sightings(self) -> list[Sighting]:
+        Until the next look, a sighting would keep its inputs in memory.
+        """
+        ended = [key for key, seen in self._seen.items() if seen.item is item]
+        return max((self._seen.pop(key).ran_s for key in ended), default=0.0)
+
+    def sightings(self, run: str) -> list[Sighting]:
         """As of the last look."""
-        return [*self._seen.values()]
+        return [seen for seen in self._seen.values() if seen.run == run]
 
     def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
         """As of the last look. A rerun has no usual time."""

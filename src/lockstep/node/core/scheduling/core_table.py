@@ -225,7 +225,7 @@ class CoreTable(Rows):
 
     def _seat_guests(self, lane: ReadyQueue, now: float) -> Iterator[tuple[Row, Item]]:
         for row in self._vacant_for(lane) if lane.open and lane.waiting else ():
-            if not lane.waiting or lane.head().wide:
+            if not (lane.waiting and lane.head().may_be_guest):
                 return
             row.begin(item := lane.start(row.index), now)
             if type(item) is WorkerLease:

@@ -92,7 +92,7 @@ def is_overdue(record: RunRecord) -> bool:
 def would_delay_result(lane: ReadyQueue, record: RunRecord) -> bool:
     """Whether the last brief tasks of the next result could wait behind a lane's next long one."""
     task = lane.heap[0][2] if lane.heap else None
-    if not (isinstance(task, OwnTask) and task.predicted_s > LENGTHY_S):
+    if not (isinstance(task, OwnTask) and (task.predicted_s > LENGTHY_S or task.has_made_way)):
         return False
     first = min(task.step, lane.short.priority[0]) if lane.short.count else task.step
     return first > record.published + 1 and record.spec.policy.lends

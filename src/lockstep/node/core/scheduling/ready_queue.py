@@ -41,8 +41,10 @@ class Item:
 
     __slots__ = (
         "crashes",
+        "has_made_way",
         "is_beaten",
         "is_moot",
+        "is_void",
         "lane",
         "name",
         "predicted_s",
@@ -63,8 +65,19 @@ class Item:
         self.ship_s = math.inf  # What running it on another node would cost.
         self.wide = False
         self.crashes = 0
+        self.has_made_way = False  # It was ended for an overdue result.
         self.is_beaten = False  # It still runs, and has ended elsewhere.
         self.is_moot = False  # It still runs, and nobody needs its outputs.
+        self.is_void = False  # Lockstep has ended or frozen this run of it, so it must run again.
+
+    @property
+    def is_bundled(self) -> bool:
+        """Whether it runs no code of a user's, and so may be suspended."""
+        return False
+
+    @property
+    def may_be_guest(self) -> bool:
+        return self.is_bundled and not self.wide
 
     def message(self) -> Work | Turn:
         raise NotImplementedError
@@ -94,6 +107,10 @@ class Unfolding(Item):
         self.steering = steering
         self.cores = cores
 
+    @property
+    def is_bundled(self) -> bool:
+        return self.lane.is_bundled and not self.steering  # That may bring a user's file.
+
     def message(self) -> Unfold:
         return Unfold(
             self.lane.side, self.step, self.partition, self.piece, self.cores, self.steering
@@ -117,6 +134,10 @@ class OwnTask(Item):
             self.part.awaited.remove(job.kind)
             self.keep_at_home()
             self.is_sample = True
+
+    @property
+    def is_bundled(self) -> bool:
+        return self.job.is_bundled
 
     @property
     def is_untried(self) -> bool:
@@ -155,6 +176,10 @@ class StolenTask(Item):
         self.id = shipped.id
         self.call = shipped.call
         self.call.inputs = inputs
+
+    @property
+    def is_bundled(self) -> bool:
+        return self.call.is_bundled
 
     def message(self) -> Call:
         return self.call
@@ -201,6 +226,10 @@ class Rerun(Item):
         self.call = order.call
         self.call.inputs = order.blobs
 
+    @property
+    def is_bundled(self) -> bool:
+        return self.call.is_bundled
+
     def is_obsolete(self, record: RunRecord) -> bool:
         """A comparison goes on when the task's owner has done without the node in question."""
         return not self.is_check and _is_done(self.side, self.step, record)
@@ -222,6 +251,10 @@ class WorkerLease(Item):
         self.seat = 0
         self.idle_before_s = 0.0
         self.task: OwnTask | None = None  # The last, once the agent has taken charge of it.
+
+    @property
+    def is_bundled(self) -> bool:
+        return all(each.is_bundled or each.is_gang for each in self.lane.siblings)
 
     def message(self) -> Serve:
         return Serve(self.seat, self.lane.traced)
@@ -258,6 +291,8 @@ class ReadyQueue:
         self.borrows = record.spec.policy.lends  # Its tasks may use cores that it does not own.
         self.traced = record.spec.trace
         self.partitions = record.spec.partitions
+        self.is_gang = record.spec.is_gang and side is Side.SIMULATION
+        self.is_bundled = False  # Lockstep declares its tasks, and puts no user's on the board.
         self.open = True  # Its tasks may start.
         self.supervised = False  # The agent must see each ready task before a worker does.
         self.finished = False  # It has no step left to run here.

@@ -21,6 +21,7 @@ class Yield(Enum):
     ASKED = auto()
     ASLEEP = auto()  # Until it is told to go on.
     REFUSED = auto()  # No signal has stopped it in time.
+    ENDING = auto()  # It is being killed, and will run again.
 
 
 @dataclass(slots=True, eq=False)
@@ -80,7 +81,9 @@ class Rows:
     def cores_for(self, analysis: Tenant | None) -> list[int]:
         """Those that a gang could host: first the free ones, then those of its `analysis`."""
         rows = (r for r in self.rows if r.item and r.item.lane.tenant == analysis)
-        busy = (r.index for r in rows if not (r.index in self.hosts or (r.item and r.item.wide)))
+        busy = (
+            r.index for r in rows if r.item and r.item.may_be_guest and r.index not in self.hosts
+        )
         return [*sorted(row.index for row in self.free), *busy]
 
     def held_by(self, run: str) -> int:
@@ -146,7 +149,7 @@ class Rows:
         for core, host in self.hosts.items():
             assert host.item and core in self.cores_of(host)
             guest = self.rows[core].item
-            assert not guest or (guest.lane.tenant in host.item.lane.family and not guest.wide)
+            assert not guest or (guest.lane.tenant in host.item.lane.family and guest.may_be_guest)
 
     def _release(self, run: str, row: Row) -> None:
         assert row.item is not None

@@ -1,7 +1,7 @@
 """Makes runs take turns on a node whose cores are held by tasks that do not end.
 
-A hung task looks just like a valid one that lasts for hours, so neither is killed. Its run's
-processes are suspended while another run has its turn. The turn is the first run's in a recent
+A hung task looks just like a valid one that lasts for hours, so neither is failed. Its run's
+processes are frozen while another run has its turn. The turn is the first run's in a recent
 grant, so that a run on many nodes has it on all of them at once.
 """
 
@@ -11,7 +11,7 @@ from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import ReadyQueue
 from lockstep.protocol.control import LONG_TASK_S, LongTask
 
-_STUCK_S = 30.0
+STUCK_S = 30.0
 """The age from which a task can be suspended, and the length of a turn without a grant."""
 
 _OWN_TASKS_MAX = 4
@@ -44,9 +44,9 @@ class Turns:
     ) -> Iterator[str]:
         """The runs to suspend. `lanes` are those of every run that has its program here."""
         table, runs = self._table, sorted({lane.tenant[0] for lane in lanes} | self.suspended)
-        is_led = unix_s - self._granted_unix_s < _STUCK_S
+        is_led = unix_s - self._granted_unix_s < STUCK_S
         granted = (run for run in table.granted if run in runs and is_led)
-        by_clock = runs[int(unix_s / _STUCK_S) % len(runs)] if runs else None
+        by_clock = runs[int(unix_s / STUCK_S) % len(runs)] if runs else None
         if (first := next(granted, by_clock)) != self._first[0]:
             self._first = first, unix_s
         is_handed_over = bool(leaving) and len(table.rows) == 1 and len(table.granted) == 2
@@ -80,8 +80,8 @@ class Turns:
         At other times, turns would stop runs with short steps for longer than a heal may take.
         """
         if not is_handed_over:
-            return _STUCK_S
-        return min(_STUCK_S, _OWN_TASKS_MAX * max(each.predictor.longest_s for each in own))
+            return STUCK_S
+        return min(STUCK_S, _OWN_TASKS_MAX * max(each.predictor.longest_s for each in own))
 
 
 def _heir(lanes: Sequence[ReadyQueue], leaving: Set[str]) -> str | None:

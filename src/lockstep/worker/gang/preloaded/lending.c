@@ -27,8 +27,7 @@ void lockstep_await_core(int core) {
 }
 
 static int wants_loan(Gate *gate, uint32_t word) {
-    return word >= GATE_REQUEST && word % GATE_REQUEST == GATE_HOSTED && !gate->has_company &&
-           !gate->is_frozen;
+    return word >= GATE_REQUEST && word % GATE_REQUEST == GATE_HOSTED && !gate->has_company;
 }
 
 // This core's own, or else the one that it ran last, or else the one that has waited longest.
@@ -59,6 +58,10 @@ static void bring_here(Gate *gate, int is_own) {
     if (gate->process) sched_setaffinity(gate->process, sizeof here, &here);
 }
 
+static int is_falling_asleep(uint32_t word) {
+    return (word & (GATE_HOSTED | GATE_AWAKE | GATE_LENDER)) == (GATE_HOSTED | GATE_AWAKE);
+}
+
 static int64_t cpu_ns(void) {
     struct timespec used;
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
@@ -79,7 +82,7 @@ int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns, in
     gate_wake(gate);
     gate->is_lender_awake = 0;
     while (((word = gate->word) & GATE_LENDER) == lender) gate_wait(gate, word);
-    for (int tries = 0; (gate->word & (GATE_AWAKE | GATE_LENDER)) == GATE_AWAKE; tries++)
+    for (int tries = 0; is_falling_asleep(gate->word); tries++)
         if (!gate_give_way(tries)) break;
     *cost_ns = cpu_ns() - began_ns;
     return 1;

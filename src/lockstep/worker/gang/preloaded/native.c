@@ -58,6 +58,7 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t thread;         // The one that waits for the baton.
     _Atomic int32_t inbox;  // It is open only while the rank is awake, and alone on its row.
     int64_t taken_ns;       // When it got the baton.
+    int32_t awaits_guest;   // A task has its core.
 } __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
@@ -128,7 +129,9 @@ void lockstep_baton_await(void) {
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
+    mine->awaits_guest = 1;
     if (mine->core >= 0) lockstep_await_core(mine->core);
+    mine->awaits_guest = 0;
     mine->taken_ns = lockstep_now_ns();
     successor();
     lockstep_baton_allow(1);
@@ -216,10 +219,10 @@ int sched_yield(void) {
         return 0;
     }
     int64_t cost_ns;
-    may_pass = 0;
+    may_pass = 0, mine->awaits_guest = 1;
     int has_lent = mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
                    lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns, &cost_ns);
-    may_pass = 1;
+    may_pass = 1, mine->awaits_guest = 0;
     if (has_missed_slice && mine->may_roam) time_slice(1);
     if (has_lent) {
         polled_ns = returned_ns = lockstep_now_ns();
