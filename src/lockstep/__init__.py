@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from lockstep.client.remote import Cluster as Cluster
     from lockstep.client.remote import Run as Run
     from lockstep.client.remote import connect as connect
+    from lockstep.client.verifying import verify as verify
     from lockstep.cluster.local.background import LocalRun as LocalRun
     from lockstep.cluster.local.background import analyse as analyse
     from lockstep.cluster.local.background import run as run
@@ -58,7 +59,6 @@ if TYPE_CHECKING:
     from lockstep.output.snapshots import Snapshot as Snapshot
     from lockstep.output.snapshots import kept_steps as kept_steps
     from lockstep.output.snapshots import read_snapshot as read_snapshot
-    from lockstep.output.verify import verify as verify
     from lockstep.protocol.result import RESULT_BYTES_MAX as RESULT_BYTES_MAX
 
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
@@ -78,6 +78,7 @@ _MODULES = {
     "client.inline": ["run_inline"],
     "client.rank_count": ["rank_count"],
     "client.remote": ["Cluster", "Run", "connect"],
+    "client.verifying": ["verify"],
     "cluster.local.background": ["LocalRun", "analyse", "run"],
     "cluster.local.sweep": ["SweepMember", "sweep"],
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
@@ -92,7 +93,6 @@ _MODULES = {
     "model.storing": ["Stored"],
     "model.task": ["naming", "task"],
     "output.snapshots": ["Snapshot", "kept_steps", "read_snapshot"],
-    "output.verify": ["verify"],
     "protocol.result": ["RESULT_BYTES_MAX"],
 }
 _HOMES = {name: module for module, names in _MODULES.items() for name in names}

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.client import copies, links
+from lockstep.client import copies, fetching, links
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.net.vault_client import VaultClient
@@ -191,19 +191,21 @@ def test_only_the_last_line_waits_for_snapshots_and_a_reader_waits_for_its_own(
     with running(tmp_path / "state", 2), ThreadPoolExecutor() as pool:
         (run := lockstep.connect().submit(program(6, 2))).wait()
         try:
-            fetching = pool.submit(run.fetch, out)
+            fetch = pool.submit(run.fetch, out)
             eventually(lambda: folder.last_step(out) == 4)
             reading = pool.submit(lockstep.read_snapshot, out, 2)
-            assert (pending.steps(out), lockstep.verify(out).problems) == ([0, 2, 4], [])
+            assert pending.steps(out) == [0, 2, 4]
+            lacks = {*lockstep.verify(out).problems}  # Its run has finished, and could be deleted.
+            assert lacks == {*map(pending.reason, [0, 2, 4]), "step 5 has yet to be fetched"}
             assert folder.last_step(out) == 4 and not reading.done()
         finally:
             held_up.set()
-        assert (reading.result().step, fetching.result()["steps"]) == (2, 6)
+        assert (reading.result().step, fetch.result()["steps"]) == (2, 6)
     check(out, [0, 2, 4])
     assert not pending.steps(out)
 
 
-@pytest.mark.parametrize("goes_on", ["the same run", "a later run"])
+@pytest.mark.parametrize("goes_on", ["the same run", "a later run", "one on another cluster"])
 def test_snapshots_that_an_interrupted_fetch_left_pending_are_not_forgotten(
     program, tmp_path, goes_on
 ):
@@ -223,11 +225,16 @@ def test_snapshots_that_an_interrupted_fetch_left_pending_are_not_forgotten(
             run.fetch(out, observe=interrupt)
         with pytest.raises(lockstep.LockstepError, match="step 2 has yet to be fetched"):
             lockstep.read_snapshot(out, 2)
-        if goes_on == "a later run":
+        assert pending.reason(0) in lockstep.verify(out).problems
+        if goes_on != "the same run":
             later = lockstep.connect().submit(program(last + 2, 0), checkpoint=saved)
-            later.fetch(out, follow=True)
-            assert "step 0 has yet to be fetched from the run" in lockstep.verify(out).problems[0]
-        run.fetch(out)
+        if goes_on == "one on another cluster":
+            lack = "step 0 has yet to be fetched from the run"
+            elsewhere = mock.patch.object(fetching, "find_run", return_value=None)
+            with elsewhere, pytest.raises(lockstep.LockstepError, match=f"{lack}.* Keep the earl"):
+                later.fetch(out, follow=True)
+            assert lack in lockstep.verify(out).problems[0]
+        (later if goes_on == "a later run" else run).fetch(out, follow=True)
     check(out, [*range(0, last + 1, 2)])
     assert not pending.steps(out)
 

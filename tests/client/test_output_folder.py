@@ -10,6 +10,7 @@ from PIL import Image
 
 import lockstep
 from lockstep.cli import main
+from lockstep.output import sweep
 from lockstep.output.folder import NamedGap, Provenance
 from lockstep.output.output import Output
 from lockstep.output.ownership import InUse
@@ -140,6 +141,21 @@ def test_the_table_has_the_entries_of_dictionaries_and_room_for_later_values(tmp
     ]
 
 
+def test_tables_have_dictionaries_of_any_name_and_a_sweep_has_all_their_columns(tmp_path):
+    def values(step):
+        ids = {str(600 * step + each): 0 for each in range(600)}
+        late = {"late": 7} if step == 2 else {}
+        return {"patches": {"n": 3}, "lipid.heads": {"n": 5}, "ids": ids} | late
+
+    sweep.add_members(tmp_path, {"rate=1": {"rate": 1}})
+    write(tmp_path / "rate=1", results(3, values))
+    sweep.write_table(tmp_path)
+    for table in "rate=1/values.csv", "sweep.csv":
+        with (tmp_path / table).open(newline="") as file:
+            *_, row = csv.DictReader(file)
+        assert [row[name] for name in ("patches.n", "lipid.heads.n", "late")] == ["3", "5", "7"]
+
+
 @pytest.mark.parametrize(
     ("name", "change", "problem"),
     [
@@ -228,6 +244,9 @@ def fill(path, batch):
 def test_a_crash_while_a_gap_is_filled_leaves_it_named_and_the_lines_in_order(
     tmp_path, monkeypatch
 ):
+    def lines(out, name="results.jsonl"):
+        return (out / name).read_bytes()
+
     write(tmp_path / "whole", batch := list(results(8)))
     for crash_at in range(100):
         out, calls = tmp_path / str(crash_at), iter(range(crash_at, -1, -1))
@@ -241,7 +260,13 @@ def test_a_crash_while_a_gap_is_filled_leaves_it_named_and_the_lines_in_order(
             patch.setattr(os, "fsync", sync)
             fill(out, batch)
             break
-        assert lockstep.verify(out).problems in ([], ["steps 2 to 4 are missing (lost)"])
+        problems = lockstep.verify(out).problems
+        if lines(out) != lines(tmp_path / "whole"):
+            assert problems == ["steps 2 to 4 are missing (lost)"]
+        elif lines(out, "values.csv") != lines(tmp_path / "whole", "values.csv"):
+            assert problems == ["values.csv does not have the values of results.jsonl"]
+        else:
+            assert problems == []
         fill(out, batch)
         assert visible(out) == visible(tmp_path / "whole")
     assert 3 < crash_at < 99

@@ -12,12 +12,12 @@ from lockstep.cli.runs import provenance_of
 from lockstep.client import exports
 from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
+from lockstep.client.verifying import verify
 from lockstep.cluster import daemon
 from lockstep.cluster.local import prints
 from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
-from lockstep.output import doubts, folder, losses, ownership
-from lockstep.output.verify import verify
+from lockstep.output import doubts, folder, losses, ownership, snapshots
 from lockstep.words import count, span
 
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -28,7 +28,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @click.argument("out", metavar="DIR", type=_FOLDER)
 @json_option
 def verify_command(out: Path, as_json: bool) -> None:
-    """Check DIR for gaps, repeats, damaged lines and files, and a broken hash chain."""
+    """Check DIR for damage, and for whatever it lacks of its run."""
     verdict = verify(out)
     if as_json:
         print_json({"sound": not verdict.problems} | msgspec.structs.asdict(verdict))
@@ -48,14 +48,16 @@ def verify_command(out: Path, as_json: bool) -> None:
         raise LockstepError(
             f"{out} may hold wrong numbers: compute those steps again, from an earlier snapshot"
         )
-    if verdict.problems and (folder.read_gaps(out) or losses.by_step(out)):
+    if verdict.problems and (
+        folder.read_gaps(out) or losses.of_files(out) or snapshots.losses(out)
+    ):
         advice = ": if the nodes come back with their disks, fetch again"
         is_over = job_lock.has_ended(out)  # A job takes its cluster with it.
         raise LockstepError(f"{out} is incomplete{'' if is_over else advice}")
     if verdict.problems:
         raise LockstepError(
-            f"{out} is damaged: if the nodes' disks still hold the run, remove the lines of "
-            "results.jsonl from the first such step on, then run or fetch again"
+            f"{out} is incomplete or damaged: keep the run, and run or fetch it again. "
+            "For a damaged step, first remove the lines of results.jsonl from that step on"
         )
 
 

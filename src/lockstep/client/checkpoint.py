@@ -23,7 +23,7 @@ import xxhash
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.client import gaps, stores
+from lockstep.client import results_first, stores, verdicts
 from lockstep.client.feed import TICK_S, result_at
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
@@ -34,7 +34,7 @@ from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.checkpoint_files import Head
 from lockstep.net.checkpoint_files import saved_in as saved_in
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import losses
+from lockstep.output.lacking import Cause
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import WITH_SPARES, Hold, Inspect, Origin
 from lockstep.protocol.doubts import Doubt, through
@@ -54,7 +54,7 @@ class _Gone(LockstepError):
 
 
 class LeftBehind(LockstepError):
-    """The checkpoint is whole, but silent nodes may have what its output folder lacks."""
+    """The checkpoint is whole, but the nodes may have what its output folder lacks."""
 
     path: Path
 
@@ -151,9 +151,12 @@ def write_running(
 
 def require_nothing_left(written: Checkpoint, out: Path, first: int) -> Path:
     """People delete a run once its checkpoint has succeeded. `first` is its first result."""
-    if reason := next(filter(gaps.may_return, losses.reasons(out, first)), ""):
+    for lack in results_first.lacks_through(out, written.head.origin.step):
+        can_be_had = lack.cause is not Cause.LOST and verdicts.is_own(lack, first)
+        if not (can_be_had or verdicts.may_be_on_nodes(lack)):
+            continue
         error = LeftBehind(
-            f"{written.path} is written, but {out} is not complete: {reason}. "
+            f"{written.path} is written, but {out} is not complete: {lack.text}. "
             "Keep the run, and fetch again when the nodes are back"
         )
         error.path = written.path

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from lockstep import durable
 from lockstep.bundle.manifest import Manifest
 from lockstep.client import feed, stores
 from lockstep.client.leader import Leader
@@ -13,6 +14,7 @@ from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import (
+    folder,
     histories,
     ownership,
     program_files,
@@ -151,6 +153,7 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
                     f"{output.path} begins at step {start}, but run {record.id} at "
                     f"{record.first_result}: fetch the run before it first"
                 )
+        note_access(leader, output)
         return claim(leader, output, record, first_step=start)
     is_cut = before.run != record.id and output.next_step < _first_result(leader, before.run)
     histories.require_same(output, record, hash_at, is_cut)
@@ -166,4 +169,12 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
             f"{record.first_result}: fetch the rest of {earlier} first, or use the folder "
             "of results that was made with the checkpoint"
         )
+    note_access(leader, output)
     return claim(leader, output, record)
+
+
+def note_access(leader: Leader, output: Output) -> None:
+    """By that file, `status` and `verify` find the cluster of the folder's run."""
+    output.require_in_place()
+    path = bytes(leader.access.credential.path.resolve())
+    durable.replace_file(output.path / folder.ACCESS_PATH, path)

@@ -4,33 +4,34 @@ import functools
 import logging
 import math
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from lockstep.bundle.manifest import Manifest
-from lockstep.client import feed, steering
+from lockstep.client import feed, gaps, steering
 from lockstep.client.backlog import Backlog, pending_in
-from lockstep.client.claiming import claim, hash_of_result
+from lockstep.client.claiming import claim, hash_of_result, note_access
 from lockstep.client.copies import Stopped
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.gaps import Gap, Missing, Search
 from lockstep.client.interrupts import deferring_interrupts
-from lockstep.client.kept import Downloader
+from lockstep.client.kept import Downloader, has_ended
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
+from lockstep.client.verdicts import Incomplete, require_whole
 from lockstep.client.written import Files
-from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.output import (
     doubts,
     folder,
     histories,
+    lacking,
     losses,
     snapshots,
 )
 from lockstep.output.folder import NamedGap
+from lockstep.output.lacking import Cause
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
 from lockstep.protocol.client import Inspect, RunStatus
@@ -53,10 +54,6 @@ class Progress:
 Observer = Callable[[Progress], None]
 
 
-class Incomplete(LockstepError):
-    """The folder has everything that could be had, and names what could not."""
-
-
 class Collector:
     _backlog: Backlog
 
@@ -67,8 +64,13 @@ class Collector:
         output: Output,
         follow: bool,
         allow_gaps: bool = False,
+        with_stop: bool = True,
     ) -> None:
-        """To `allow_gaps` is to go past results that a silent node may yet bring back."""
+        """To `allow_gaps` is to go past results that a silent node may yet bring back.
+
+        `with_stop` wants the last snapshot of a run that has stopped before its end, too.
+        """
+        self._with_stop, self._stays = with_stop, follow and not allow_gaps
         self.status = status
         self.leader = leader.patient(self._wait) if follow else leader
         self._hasty_leader = leader  # For the feed's threads, which do their own waiting.
@@ -77,7 +79,8 @@ class Collector:
         self._allow_gaps = allow_gaps
         self._meter = Meter(output.path, status.record.published)
         self._downloader = Downloader(self.leader, status.record.id, output.path, self._go_on)
-        self._files = Files(self.leader, status.record.id, self._go_on)
+        self._files = Files(self.leader, status.record.id, self._go_on, self._stays)
+        self._late_files = Files(self.leader, status.record.id, self._go_on)  # They stop no line.
         self._feed: Feed | None = None
         self._line = b""
         self._described = _programs(status.record)
@@ -88,23 +91,28 @@ class Collector:
         """Call `require_all` afterwards."""
         output = self._output
         self._observe, self._stop = observe, stop
-        access_path = self.leader.access.credential.path.resolve()
         hash_at = functools.partial(hash_of_result, self._hasty_leader, self.status)
         histories.reconcile(output, self.status.record, hash_at)
-        replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
+        note_access(self.leader, output)
         began, chain = output.next_step, output.chain
         self._meter.heard(self.status)
+        self._note_due()
         with suppress(Stopped), self._fetching():
-            self._fill_gaps()
+            output.table.catch_up()
             self._backlog.take_over(self.status.record)
+            self._note_requested()
+            self._fill_gaps()
             while not self._read_feed():
                 self._read_past_gaps()
+            self._note_due()
+            self._note_requested()
             self._await_snapshots()
             if output.hash_at(self.status.record.published) not in (None, self.status.record.chain):
                 raise feed.put_back(self.status.record)
             self._describe()
             if self._follow and (output.gaps or losses.by_step(output.path)):
                 self._fill_gaps()
+            self._fill_files(lacking.steps_without_files(output.path))
         joins = output.seal_at(began) if (output.path / folder.FORKED).exists() else None
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
@@ -114,9 +122,25 @@ class Collector:
 
     @contextmanager
     def _fetching(self) -> Iterator[None]:
-        self._backlog = Backlog(self._hasty_leader, self.status.record, self._output, self._follow)
-        with closing(self._backlog), closing(self._downloader), closing(self._files):
+        run, output = self.status.record.id, self._output
+        self._backlog = Backlog(self._hasty_leader, run, output, self._follow, self._stays)
+        with ExitStack() as stack:
+            for each in (self._backlog, self._downloader, self._files, self._late_files):
+                stack.callback(each.close)
             yield
+
+    def _note_due(self) -> None:
+        """A command that has itself cut its run short owes no more lines than it has written."""
+        record = self.status.record
+        due = self._output.due.hearing(record, self._with_stop)
+        is_cut_short = record.phase is Phase.CANCELLED and self._stop()
+        self._output.note_due(due, steps=None if is_cut_short else due.steps)
+
+    def _note_requested(self) -> None:
+        record = self.status.record
+        if record.published + 1 >= self._output.next_step:  # Results outrun a status.
+            self._backlog.expect_requested(record, self._output.next_step)
+            self._backlog.note()
 
     @property
     def phase(self) -> Phase:
@@ -143,22 +167,41 @@ class Collector:
 
     def keep_last(self, leader: Leader) -> None:
         """Gets the snapshot at which the run has ended or stopped, if its program wants that."""
-        record = self.status.record
-        if not (record.spec.keep_last and record.phase.stopped and self.phase is record.phase):
+        record, output = self.status.record, self._output
+        if (
+            record.spec.keep_last
+            and record.published < output.next_step - 1 == record.spec.steps - 1
+        ):
+            self.status = leader.ask(Inspect(record.id))  # Results outrun a status.
+            record = self.status.record
+        self._note_due()
+        if has_ended(record):
+            is_due = output.next_step > record.published
+        else:
+            is_due = record.phase.stopped and self._with_stop
+        if not (record.spec.keep_last and is_due):
             return
         try:
             with self._downloading(leader, f"the snapshot of step {record.saved}") as downloader:
                 downloader.download_last(record)
         except LockstepError as error:
-            self._output.require_in_place()
+            output.require_in_place()
             if record.phase is Phase.FINISHED:
-                rest = "" if self._output.gaps else f". Every result is in {self._output.path}"
+                rest = "" if output.gaps else f". Every result is in {output.path}"
                 raise Incomplete(f"{error}{rest}") from None
             log.warning("The last saved step stays on the nodes only: %s", error)
+        else:
+            output.note_due(snapshot=None, keeps_last=False)
 
     def require_all(self) -> None:
-        """Raises `Incomplete` if the folder lacks anything that this run has published."""
-        require_whole(self._output.path, self.status.record.first_result)
+        """Raises `Incomplete` if the folder lacks anything that this run has published or kept.
+
+        Who has stopped the command before the run's end is told only of losses.
+        """
+        out, lacks = self._output.path, lacking.of(self._output.path)
+        if self._stop() and self.phase is not Phase.FINISHED:
+            lacks = [each for each in lacks if each.cause is Cause.LOST]
+        require_whole(out, self.status.record.first_result, lacks)
 
     def _read_feed(self) -> bool:
         """Returns False at a gap to go past."""
@@ -194,23 +237,23 @@ class Collector:
             else:
                 self._take([item])
 
-    def fill_in_for_successor(self, observe: Observer) -> bool:
-        """Gives a folder that a later run has continued what it lacks of this one, if anything."""
+    def fill_in(self, observe: Observer, end: int = sys.maxsize) -> bool:
+        """Gives a folder that a later run continues what it lacks of this one, if anything."""
         output, record = self._output, self.status.record
-        if not output.provenance or output.provenance.run == record.id or output.provenance.local:
-            return False
-        lacking = [*losses.by_step(output.path), *(gap.last for gap in output.gaps)]
-        last = max(
-            (at for at in lacking if record.first_result <= at <= record.published), default=-1
-        )
-        if last < 0 or output.hash_at(last) != hash_of_result(
-            self._hasty_leader, self.status, last
-        ):
+        if not output.provenance or output.provenance.local:
             return False
         self._observe, self._stop = observe, lambda: False
+        steps = range(record.first_result, min(end, record.published + 1, output.next_step))
+        lacks = (each for each in lacking.of(output.path) if each.cause is not Cause.UNMADE)
+        for last in sorted({each.steps[-1] for each in lacks if each.steps[-1] in steps})[::-1]:
+            if output.hash_at(last) == hash_of_result(self._hasty_leader, self.status, last):
+                break
+        else:
+            return False
         with self._fetching():
             self._fill_gaps(last + 1)
-            self._await_snapshots()
+            self._await_snapshots(last + 1)
+            self._fill_files(n for n in lacking.steps_without_files(output.path) if n <= last)
         if summary := folder.read_summary(output.path):
             summary.pop("steps_missing", None)
             output.write_json(folder.SUMMARY, summary | self._missing())
@@ -228,7 +271,7 @@ class Collector:
             if is_ours and self._downloader.has_news_of(step, reason):
                 seal = output.seal_at(step)
                 self._downloader.download(step, bytes.fromhex(seal.snapshot) if seal else None)
-        self._fill_files(range(first, min(end, output.next_step, self.status.record.published + 1)))
+        self._fill_files(step for step in losses.of_files(output.path) if step < end)
         holes = [range(max(hole.start, first), min(hole.stop, end)) for hole in output.holes()]
         holes = [*filter(None, holes)]
         if not (output.gaps or holes) or output.last is None:
@@ -245,24 +288,25 @@ class Collector:
                     if isinstance(item, Gap):
                         remaining.append(_named(item))
                     else:
-                        output.join(item[0], self._files.fill)
+                        output.join(item[0], self._late_files.fill)
                         yield item
 
         output.insert(found())
         output.name_gaps(remaining + beyond)
 
-    def _fill_files(self, steps: range) -> None:
-        output = self._output
-        if not (lacking := [step for step in losses.of_files(output.path) if step in steps]):
+    def _fill_files(self, steps: Iterable[int]) -> None:
+        output, record = self._output, self.status.record
+        own = range(record.first_result, min(output.next_step, record.published + 1))
+        if not (wanted := [step for step in steps if step in own]):
             return
-        status = self.leader.ask(Inspect(self.status.record.id))
+        status = self.leader.ask(Inspect(record.id))
         search = Search(self.leader.access.credential, status)
-        for step in lacking:
+        for step in wanted:
+            self._wait(f"fetching the files of step {step} again")
             for item in self._read(search, range(step, step + 1)):
                 if not isinstance(item, Gap) and item[1] == output.hash_at(step):
-                    output.join(item[0], self._files.fill)
-        if not losses.of_files(output.path).keys() >= {*lacking}:
-            output.rejoin()
+                    output.restore(item[0], self._late_files.fill)
+        output.rejoin()
 
     def _describe(self) -> None:
         """Keeps run.json true when the run is resumed with another program meanwhile."""
@@ -284,10 +328,9 @@ class Collector:
         if waited_s < PATIENCE_S:  # A cluster that is starting does not list all its nodes yet.
             return False
         try:
-            nodes = self._hasty_leader.survey().nodes
+            return gaps.are_forgotten(self._hasty_leader, gap.silent)
         except Unreachable:
             return False
-        return all(each.forgotten for each in nodes if each.member.name in gap.silent)
 
     def _require_given_up(self, gap: Gap) -> None:
         if not self._gives_up(gap, math.inf):
@@ -321,8 +364,8 @@ class Collector:
         self._append(batch[start:])
         self._wait("")
 
-    def _await_snapshots(self) -> None:
-        self._backlog.drain(self.status.record, self._wait)
+    def _await_snapshots(self, end: int = sys.maxsize) -> None:
+        self._backlog.drain(self.status.record, self._wait, end)
 
     def _note_doubts(self) -> None:
         if self._doubts != (found := self.status.record.steps_in_doubt):
@@ -341,6 +384,7 @@ class Collector:
 
     def _append(self, batch: Batch) -> None:
         self._output.require_in_place()
+        self._note_due()
         self._backlog.note()
         self._note_steering()
         if batch:
@@ -387,16 +431,6 @@ class Collector:
 
 def _named(gap: Gap) -> NamedGap:
     return NamedGap(gap.steps.start, gap.steps.stop - 1, str(gap))
-
-
-def require_whole(out: Path, first: int) -> None:
-    """Raises `Incomplete` if the folder went past anything published, from step `first` on."""
-    if lacking := losses.reasons(out, first):
-        more = f"`lockstep verify` lists all {len(lacking):,} gaps. " if lacking[1:] else ""
-        raise Incomplete(
-            f"{lacking[0]}. {more}Everything else is in {out}. "
-            "If the nodes come back with their disks, fetch again"
-        )
 
 
 def require_finished(record: RunRecord) -> None:

@@ -20,7 +20,8 @@ from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.links import LinkFailed, Links
 from lockstep.protocol import homes
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
-from lockstep.protocol.record import Key, Kind, Member, RunRecord
+from lockstep.protocol.client import Inspect
+from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 
 LANES = 8
 _RETRY_S = 0.25
@@ -73,9 +74,12 @@ class _Round:
 class Fetcher:
     """A copy that cannot be had withholds no other. It waits only once for a silent node."""
 
-    def __init__(self, leader: Leader, go_on: Callable[[str], bool]) -> None:
-        """`go_on` is asked often, and told what the download waits for. Close it after use."""
-        self._go_on = go_on
+    def __init__(self, leader: Leader, go_on: Callable[[str], bool], followed: str = "") -> None:
+        """`go_on` is asked often, and told what the download waits for. Close it after use.
+
+        For as long as the run `followed` goes on, it waits for nodes that may come back.
+        """
+        self._leader, self._go_on, self._followed = leader, go_on, followed
         self._lanes = [Links(leader, share=2 * LANES) for _ in range(LANES)]
         self._failed: set[str] = set()  # Their last link did, so they are asked last.
         self._awaited: set[str] = set()  # Silent nodes that have had their time.
@@ -101,6 +105,9 @@ class Fetcher:
                 self._awaited |= silent
             denials = denials + 1 if silent <= self._awaited else 0
             trouble = gaps.absence(name(), sorted(silent))
+            if denials >= self._denials_max and waits and self._stays_for(silent):
+                self._awaited -= silent
+                moved_at, denials = time.monotonic(), 0
             if denials >= self._denials_max or not waits:
                 self._denials_max = 2  # One fault takes many copies, and each need not wait anew.
                 return trouble
@@ -108,6 +115,14 @@ class Fetcher:
                 self._ask(trouble if silent else f"looking for {name()}")
                 time.sleep(_RETRY_S)
                 timeout_s = min(2 * timeout_s, PATIENCE_S)
+
+    def _stays_for(self, silent: set[str]) -> bool:
+        if not self._followed:
+            return False
+        phase = self._leader.ask(Inspect(self._followed)).record.phase
+        if not silent:  # A node that has just started may not know yet what is published.
+            return phase is Phase.RECOVERING
+        return not (phase.stopped or gaps.are_forgotten(self._leader, silent))
 
     def heads(self, places: Places, partitions: Collection[int]) -> tuple[list[Manifest], bool]:
         """Those that one round finds, and whether any node was silent."""

@@ -5,14 +5,15 @@ from pathlib import Path
 from typing import Any
 
 from lockstep.client import claiming
-from lockstep.client.collect import Collector, Incomplete, Observer
+from lockstep.client.collect import Collector, Observer
 from lockstep.client.feed import Unconfirmed
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, find_run
+from lockstep.client.verdicts import Incomplete
 from lockstep.errors import LockstepError, whole_number
-from lockstep.output import folder
+from lockstep.output import folder, lacking
 from lockstep.output.output import Output
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import RunRecord
 from lockstep.words import count, span
 
 
@@ -30,34 +31,42 @@ def fetch(
     if start is not None:
         _check_start(start := whole_number("start", start), status.record, follow)
     with Output(out) as output:
+        _fill_in_from_predecessor(leader, output, status.record, observe)
         try:
             claiming.adopt(leader, output, status, start)
         except LockstepError:
             collector = Collector(leader, status, output, follow=False)
-            if not collector.fill_in_for_successor(observe):
+            is_later_runs = output.provenance and output.provenance.run != status.record.id
+            if not (is_later_runs and collector.fill_in(observe)):
                 raise
             collector.require_all()
             return folder.read_summary(output.path) or collector.summary()
-        collector = Collector(leader, status, output, follow, allow_gaps)
-
-        def keep_last() -> None:
-            if snapshot_of_stop or collector.phase is Phase.FINISHED:
-                collector.keep_last(collector.leader)
-
+        collector = Collector(leader, status, output, follow, allow_gaps, snapshot_of_stop)
         try:
             collector.collect(observe, stop=lambda: False)
         except Unconfirmed as doubt:
             with suppress(Incomplete):  # This may be the last chance, on a last machine.
-                keep_last()
+                collector.keep_last(collector.leader)
             raise LockstepError(f"{doubt}. All that the ledger knows is in {out}") from None
         try:
-            keep_last()
+            collector.keep_last(collector.leader)
         except Incomplete:
             collector.summarise()
             raise
         summary = collector.summarise()
         collector.require_all()
         return summary
+
+
+def _fill_in_from_predecessor(
+    leader: Leader, output: Output, record: RunRecord, observe: Observer
+) -> None:
+    """Before a run continues a folder, while that still names the run that has the rest."""
+    before = output.provenance
+    if before and before.run != record.id and record.first_result and lacking.of(output.path):
+        with suppress(LockstepError):  # What it cannot give is named at the end.
+            if earlier := find_run(leader, before.run):
+                Collector(leader, earlier, output, False).fill_in(observe, record.first_result)
 
 
 def _check_start(start: int, record: RunRecord, follow: bool) -> None:

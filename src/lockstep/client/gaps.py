@@ -1,8 +1,9 @@
 """Reads results straight from the nodes that hold them, and finds those that no node has."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
+from lockstep.client.leader import Leader
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
@@ -36,6 +37,11 @@ def absence(what: str, silent: list[str]) -> str:
     if silent:
         return f"{what} {_MAY_BE_ON} {few(silent)}"
     return f"{what} is gone: no node has a good copy"
+
+
+def are_forgotten(leader: Leader, silent: Collection[str]) -> bool:
+    """Whether an operator has said that none of these nodes comes back."""
+    return all(each.forgotten for each in leader.survey().nodes if each.member.name in silent)
 
 
 def may_return(reason: str) -> bool:

@@ -29,7 +29,7 @@ from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
-from lockstep.output import joining, program_files, snapshots
+from lockstep.output import joining, pending, program_files, snapshots
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
@@ -112,6 +112,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
         )
         _keep_sources(path, out)
         stack.enter_context(_noting_failure(output))
+        stack.callback(pending.Presence(out).close)
         program.check()
         runner = _Runner(program, True, steering)
         if steering_file.has_more(out, steering):

@@ -13,13 +13,26 @@ from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Kind, Phase, RunRecord
 
 
+def has_ended(record: RunRecord) -> bool:
+    """A run is not called finished at once when its last result is published."""
+    has_all = record.published == record.spec.steps - 1 and not record.error
+    return has_all or record.phase is Phase.FINISHED
+
+
 class Downloader:
     """The caller holds the folder's lock, and closes this after use."""
 
-    def __init__(self, leader: Leader, run: str, out: Path, go_on: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        leader: Leader,
+        run: str,
+        out: Path,
+        go_on: Callable[[str], bool],
+        follows: bool = False,
+    ) -> None:
         """`go_on` is asked often, and told what the download waits for."""
         self._leader, self._run, self._out = leader, run, out
-        self._fetcher = Fetcher(leader, go_on)
+        self._fetcher = Fetcher(leader, go_on, run * follows)
         self.close = self._fetcher.close
 
     def download(self, step: int, digest: bytes | None, waits: bool = True) -> None:
@@ -48,11 +61,11 @@ class Downloader:
         return bool(found) or (gaps.may_return(reason) and not is_unsure)
 
     def download_last(self, record: RunRecord) -> None:
-        """Of a run that has stopped. It waits for silent nodes only if the run has finished.
+        """Of a run that has stopped or ended. It waits for silent nodes only in the latter case.
 
         The nodes hold that step anyway, for a resume. So it costs the run no time and no copy.
         """
-        out, finished = self._out, record.phase is Phase.FINISHED
+        out, finished = self._out, has_ended(record)
         last = next((each for each in record.live if each.step == record.saved), None)
         if last is None:
             if finished:

@@ -46,6 +46,7 @@ from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
 from lockstep.output import doubts, folder, joining
 from lockstep.output.file_errors import own_errors
+from lockstep.output.output import mend
 from lockstep.output.steering import read as read_steering
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
@@ -184,7 +185,7 @@ class Run:
         leader = self._leader.patient(lambda _: None) if follow else self._leader
         with (
             Feed(self._leader, status, max(start, status.record.first_result), None) as feed,
-            closing(Files(leader, self.id, lambda _: True)) as files,
+            closing(Files(leader, self.id, lambda _: True, follow)) as files,
         ):
             warn = _warn_of_doubt()
             for batch in feed.batches(follow):
@@ -227,9 +228,15 @@ class Run:
         finished, and with `snapshot_of_stop` also if it is paused, cancelled or failed.
         Steps in doubt are written too, and then raise `RunFailed` unless it may `allow_doubts`.
         """
+        try:
+            status = self.status()
+        except LockstepError:  # What is made of parts needs no cluster.
+            if (before := folder.read_provenance(Path(out))) and before.run == self.id:
+                mend(Path(out))
+            raise
         summary = fetching.fetch(
             self._leader,
-            self.status(),
+            status,
             Path(out),
             follow,
             observe,

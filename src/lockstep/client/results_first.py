@@ -13,14 +13,16 @@ from pathlib import Path
 import msgspec
 
 from lockstep import durable
-from lockstep.client.collect import Incomplete, require_whole
 from lockstep.client.feed import TICK_S
+from lockstep.client.kept import has_ended
 from lockstep.client.leader import PATIENCE_S, warn_of_wait
+from lockstep.client.verdicts import Incomplete, require_whole
 from lockstep.errors import LockstepError
-from lockstep.output import folder, pending, snapshots
+from lockstep.output import due, folder, lacking, pending, snapshots
+from lockstep.output.lacking import Cause, Lack
 from lockstep.output.ownership import InUse
 from lockstep.protocol.client import RunStatus
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import RunRecord
 
 log = logging.getLogger(__name__)
 
@@ -45,9 +47,18 @@ def complete(
             time.sleep(TICK_S)
         with suppress(FileNotFoundError):  # The follower may not have done so yet.
             durable.sync(out / folder.RESULTS)
-        require_whole(out, status.record.first_result)
+        require_whole(out, status.record.first_result, lacks_through(out, step))
     except Incomplete as error:  # That is all the more reason to save the run's state.
         log.warning("%s", error)
+
+
+def lacks_through(out: Path, step: int) -> list[Lack]:
+    """Those that a checkpoint of `step` does not make up for. It has the state of a stop."""
+    if (provenance := folder.read_provenance(out)) is None:
+        return []
+    owed = msgspec.structs.replace(due.read(out, provenance), snapshot=None)
+    lacks = lacking.of(out, owed, with_made=not pending.is_attended(out))
+    return [each for each in lacks if each.steps.start <= step or each.cause is Cause.LOST]
 
 
 def _awaited(out: Path, status: RunStatus, step: int, waited_s: float) -> str:
@@ -64,10 +75,10 @@ def _awaited(out: Path, status: RunStatus, step: int, waited_s: float) -> str:
         raise LockstepError(status.incomplete)
     if step >= owner.first_step and not _has_result(out, record, step):
         return f"step {step}"
-    for due in pending.steps(out):
-        if record.first_result <= due <= step:
-            return f"the snapshot of step {due}"
-    if record.phase is Phase.FINISHED and record.spec.keep_last:
+    for kept in pending.steps(out):
+        if record.first_result <= kept <= step:
+            return f"the snapshot of step {kept}"
+    if has_ended(record) and record.spec.keep_last:
         return "" if snapshots.path_of(out, record.saved).exists() else "the last snapshot"
     return ""
 

@@ -13,10 +13,12 @@ from lockstep.words import few
 class Files:
     """Close it after use."""
 
-    def __init__(self, leader: Leader, run: str, go_on: Callable[[str], bool]) -> None:
+    def __init__(
+        self, leader: Leader, run: str, go_on: Callable[[str], bool], follows: bool = False
+    ) -> None:
         """`go_on` is asked often, and told what the download waits for."""
         self._leader, self._run = leader, run
-        self._fetcher = Fetcher(leader, go_on)
+        self._fetcher = Fetcher(leader, go_on, run * follows)
         self.close = self._fetcher.close
 
     def fill(self, files: Joining) -> str:

@@ -3,10 +3,11 @@
 In reading order:
 
     Writing it                folder, output, table, file_errors
-    Files made of parts       joining, whole_files, compressed, ranks_files
+    Files made of parts       joining, parts, whole_files, compressed, ranks_files
     Its figures               meter, spending, timeline
     A folder that has a past  histories, versions, aside
     Links out of it           data_link, linked_files
     Kept snapshots            snapshots, inert
-    Using it                  losses, verify, movie
+    What it lacks             due, pending, losses, whole_check, lacking
+    Using it                  verify, movie
 """

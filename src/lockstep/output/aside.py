@@ -19,7 +19,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import doubts, folder, losses, steering, whole_files
+from lockstep.output import doubts, folder, losses, parts, steering
 from lockstep.output.folder import Provenance, Seal
 from lockstep.output.table import Table
 
@@ -75,7 +75,7 @@ def finish(out: Path) -> Aside | None:
     # The summary goes before the lines that it counts, and those before the files that they name.
     _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
     (out / folder.JOINED).unlink(missing_ok=True)
-    for path in sorted(whole_files.joined_in(out) | whole_files.joined_in(draft)):
+    for path in sorted(parts.joined_in(out) | parts.joined_in(draft)):
         if (joined := out / folder.WHOLE / path).is_file():
             _move([joined], (draft / folder.WHOLE / path).parent)
     for name in (folder.RESULTS, folder.SEALS):

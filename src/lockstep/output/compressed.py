@@ -156,6 +156,20 @@ class Merger:
                 yield text
 
 
+def is_named(path: str) -> bool:
+    """Like a compressed file."""
+    return PurePath(path).suffix in _FORMATS
+
+
+def text_of(path: str, chunks: Iterable[bytes], must_end: bool) -> Iterator[bytes]:
+    """Raises `Unmergeable` unless the chunks are compressed as the path says."""
+    if not is_named(path):
+        raise Unmergeable
+    yield from (reader := Merger(_FORMATS[PurePath(path).suffix]))._texts(chunks)
+    if must_end and reader.is_within_a_stream:
+        raise Unmergeable
+
+
 def chunks_of(file: BinaryIO, cut: int = 0) -> Iterator[bytes]:
     """The rest of a file, without so many bytes at its end."""
     left = os.fstat(file.fileno()).st_size - file.tell() - cut

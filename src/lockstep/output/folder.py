@@ -43,6 +43,7 @@ SEALS = f"{HIDDEN}/seals.jsonl"
 JOINED = f"{HIDDEN}/joined.json"  # How far whole/ has come. Without it, that is made again.
 APPLIED = f"{HIDDEN}/applied.json"  # The same for written/, if it is made of results.
 LOST = f"{HIDDEN}/lost"  # A note for each step that lacks a file, since no node could give it.
+DUE = f"{HIDDEN}/due.json"
 TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"

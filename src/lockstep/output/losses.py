@@ -28,10 +28,3 @@ def by_step(out: Path) -> dict[int, str]:
     """Why a step's files or its kept snapshot are incomplete."""
     due = {step: pending.reason(step) for step in pending.steps(out)}
     return dict(sorted((due | of_files(out) | snapshots.losses(out)).items()))
-
-
-def reasons(out: Path, first: int = 0) -> list[str]:
-    """For all of it, from step `first` on."""
-    found = [gap.reason for gap in folder.read_gaps(out) if gap.last >= first]
-    noted = (*snapshots.losses(out).items(), *of_files(out).items())
-    return found + [why for step, why in noted if step >= first]

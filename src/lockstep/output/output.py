@@ -10,8 +10,9 @@ import itertools
 import logging
 import os
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 
@@ -19,6 +20,8 @@ from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.output import aside, folder, joining, linked_files, losses, ownership, steering
 from lockstep.output.aside import Aside
+from lockstep.output.due import Due
+from lockstep.output.due import read as read_due
 from lockstep.output.folder import NamedGap, Provenance, Seal
 from lockstep.output.joining import Fill
 from lockstep.output.ranks_files import RanksFiles
@@ -42,6 +45,8 @@ class Output:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._drafts = path / folder.DRAFTS
+        self._due: Due | None = None
+        self._is_due_noted = self._has_forgotten = False
         self._hold = ownership.Hold(path, ownership.Owner.RUN)
         try:
             self.provenance = folder.read_provenance(path)
@@ -106,6 +111,20 @@ class Output:
         text = msgspec.json.format(msgspec.json.encode(value), indent=2)
         durable.replace_file(self.path / name, text + b"\n")
 
+    @property
+    def due(self) -> Due:
+        assert self.provenance is not None
+        if self._due is None or self._due.run != self.provenance.run:
+            self._due, self._is_due_noted = read_due(self.path, self.provenance), False
+        return self._due
+
+    def note_due(self, now: Due | None = None, **changes: Any) -> None:
+        before = self.due
+        now = msgspec.structs.replace(now or before, **changes)
+        if now != before or not self._is_due_noted:
+            self.write_json(folder.DUE, now)
+            self._due, self._is_due_noted = now, True
+
     def append(self, batch: Sequence[tuple[Result, bytes]]) -> None:
         """Takes the next results with their hashes. A batch shares its waits for the disk.
 
@@ -134,13 +153,24 @@ class Output:
         finally:
             for draft in drafts.values():
                 draft.unlink(missing_ok=True)
-        if result.step < self.next_step and not trouble:
-            self._forget_parts()
         losses.note_files(self.path, result.step, trouble)
 
+    def restore(self, result: Result, fill: Fill) -> None:
+        """Writes the files that are not there, of a step whose line is. Then call `rejoin`."""
+        absent = [name for name in (*result.files, *(result.joined or ())) if not self._has(name)]
+        if any(name.startswith("files/") for name in absent) and not self._has_forgotten:
+            self._forget_parts()
+        self._write_files([each for each in result.files.items() if each[0] in absent])
+        if joined := {name: each for name, each in (result.joined or {}).items() if name in absent}:
+            self.join(msgspec.structs.replace(result, joined=joined), fill)
+        else:
+            losses.note_files(self.path, result.step, "")
+
     def rejoin(self) -> None:
-        """After a `join` of steps whose lines were there before."""
-        self._catch_up(again=True)
+        self._catch_up(again=self._has_forgotten)
+
+    def _has(self, name: str) -> bool:
+        return (self.path / name).is_file()
 
     def skip(self, gap: NamedGap) -> None:
         """Goes past the next steps."""
@@ -199,6 +229,8 @@ class Output:
         moved = aside.finish(self.path)
         self._find_cursor()
         self.name_gaps(self.gaps_before(step))
+        if self.due.steps is not None:
+            self.note_due(steps=None, snapshot=None)
         self.table = Table(self.path)
         self._catch_up(again=True)
         versions = tuple(each for each in self.provenance.versions if each.from_step < step)
@@ -212,19 +244,19 @@ class Output:
         return bytes.fromhex(known.hash) if known and known.hash else None
 
     def seal_at(self, step: int) -> Seal | None:
-        if self.last and step <= self.last.step:
-            for text, _ in folder.lines_backwards(self.path / folder.SEALS):
-                if folder.step_of(text) == step:
-                    return msgspec.json.decode(text, type=Seal)
-        return None
+        is_there = self.last and step <= self.last.step
+        text = folder.line_of(self.path, step, folder.SEALS) if is_there else None
+        return msgspec.json.decode(text, type=Seal) if text else None
 
     def _forget_parts(self) -> None:
         for each in self._made_of_parts:
             each.forget()
+        self._has_forgotten = True
 
     def _catch_up(self, again: bool = False) -> None:
         for each in self._made_of_parts:
             each.catch_up(again)
+        self._has_forgotten = False
 
     def _seal(self, batch: Sequence[tuple[Result, bytes]]) -> list[Seal]:
         self._write_files([entry for each, _ in batch for entry in each.files.items()])
@@ -302,6 +334,12 @@ class Output:
             )
         if passed := [gap.last for gap in self.gaps if gap.hash and gap.last > self.last.step]:
             self._after_gap = max(passed) + 1
+
+
+def mend(path: Path) -> None:
+    """Makes again what the folder's other files can give, unless a writer is at it."""
+    with suppress(ownership.InUse), Output(path) as output:
+        output.table.catch_up()
 
 
 def fence(path: Path) -> None:

@@ -44,7 +44,7 @@ def note(out: Path, due: Collection[int]) -> None:
 
 
 class Presence:
-    """Shows readers that some process is fetching them. It holds the folder's own lock too."""
+    """Shows readers that the holder of the folder's own lock is adding to it."""
 
     def __init__(self, out: Path) -> None:
         self._file = open_lock(out / LOCK)
@@ -54,11 +54,11 @@ class Presence:
 
 def wait_for(out: Path, step: int) -> None:
     """Until it is no longer pending, or nothing fetches it."""
-    while path_of(out, step).exists() and _is_attended(out):
+    while path_of(out, step).exists() and is_attended(out):
         time.sleep(_LOOK_EVERY_S)
 
 
-def _is_attended(out: Path) -> bool:
+def is_attended(out: Path) -> bool:
     try:
         with (out / LOCK).open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)

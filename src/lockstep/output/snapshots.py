@@ -349,8 +349,12 @@ def is_sound(path: Path, digest: bytes) -> bool:
     return False
 
 
+def note_of(path: Path) -> Path:
+    return path.with_suffix(_LOST)
+
+
 def note_loss(path: Path, why: str) -> None:
-    durable.replace_file(path.with_suffix(_LOST), f"{why}\n".encode())
+    durable.replace_file(note_of(path), f"{why}\n".encode())
 
 
 def losses(out: Path) -> dict[int, str]:

@@ -1,8 +1,8 @@
 """A sweep's folder: the list of its members, and one table of all their results."""
 
-import csv
 import itertools
 import json
+import logging
 import math
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -16,6 +16,8 @@ from lockstep.bundle.parameters import as_json, encoded
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
 from lockstep.output import folder, ownership, table
+
+log = logging.getLogger(__name__)
 
 SWEEP_FORMAT = 2
 """Format 1 is the same, without the kinds of values that JSON lacks."""
@@ -102,22 +104,19 @@ def add_members(out: Path, new: Mapping[str, Parameters]) -> None:
 def write_table(out: Path) -> None:
     listed = read_members(out).items()
     members = {name: _cells(each) for name, each in listed if not ownership.is_renamed(out / name)}
-    columns = dict.fromkeys(["member", *itertools.chain(*members.values()), "step"])
-    taken = columns.keys() - {"step"}
+    columns = table.Columns(["member", *itertools.chain(*members.values()), "step"])
+    taken = columns.names.keys() - {"step"}
 
     def rows() -> Iterator[table.Row]:
         for name, cells in members.items():
             given = {"member": name} | cells
             for row in table.rows(out / name) if (out / name / folder.RESULTS).exists() else ():
-                yield given | {"result." * (key in taken) + key: each for key, each in row.items()}
+                yield given | {f"result.{k}" if k in taken else k: each for k, each in row.items()}
 
-    for row in rows():
-        if len(columns) < table.COLUMNS_MAX:
-            columns |= dict.fromkeys(row)
-    with (draft := out / folder.HIDDEN / TABLE).open("w", encoding="utf-8", newline="") as file:
-        lines = itertools.chain([columns], (map(row.get, columns) for row in rows()))
-        csv.writer(file).writerows(map(table.cell, line) for line in lines)
-    draft.replace(out / TABLE)
+    columns.widen(rows())
+    if columns.left_out:
+        log.warning("%s is full, so only the members' folders have %s", TABLE, columns.left_out)
+    replace_file(out / TABLE, columns.text_of(rows()))
 
 
 def _cells(parameters: Parameters) -> dict[str, Any]:

@@ -1,13 +1,16 @@
 """values.csv: the scalar values of results.jsonl, which it can always be rebuilt from."""
 
 import csv
+import io
+import itertools
 import json
 import logging
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
-from lockstep.output import folder, whole_files
+from lockstep import durable
+from lockstep.output import folder, parts
 from lockstep.protocol import not_finite
 
 log = logging.getLogger(__name__)
@@ -19,49 +22,78 @@ _FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r")
 Row = dict[str, Any]
 
 
-class _Entry(str):
+class Entry(str):
     """The name of a dictionary's. Those may vary without end, so they leave half the columns."""
 
     __slots__ = ()
 
 
+class Columns:
+    def __init__(self, names: Iterable[str] = ()) -> None:
+        self.names = dict.fromkeys(names)
+        self.left_out = ""  # The first that had no room.
+
+    def widen(self, rows: Iterable[Row]) -> bool:
+        before = len(self.names)
+        for name in itertools.chain.from_iterable(rows):
+            if len(self.names) < COLUMNS_MAX // (1 + isinstance(name, Entry)):
+                self.names.setdefault(name)
+            elif name not in self.names:
+                self.left_out = self.left_out or name
+        return len(self.names) > before
+
+    def text_of(self, rows: Iterable[Row], with_head: bool = True) -> Iterator[bytes]:
+        writer = csv.writer(text := io.StringIO(newline=""))
+        for row in itertools.chain([{name: name for name in self.names}] * with_head, rows):
+            writer.writerow(cell(row.get(name)) for name in self.names)
+            yield text.getvalue().encode()
+            text.truncate(text.seek(0))
+
+
 class Table:
     def __init__(self, path: Path) -> None:
         self._folder = path
-        self._columns: dict[str, None] = {}
+        self._columns = Columns()
         self._has_warned = False
 
     def extend(self, lines: Iterable[bytes]) -> None:
         """Takes lines that results.jsonl already has."""
         rows = [_scalars(line) for line in lines]
-        if self._widen(rows):
+        if self._columns.widen(rows):
             return self.rebuild()
-        with (self._folder / folder.VALUES).open("a", encoding="utf-8", newline="") as file:
-            self._write(file, rows)
-        return None
+        with (self._folder / folder.VALUES).open("ab") as file:
+            file.writelines(self._columns.text_of(rows, with_head=False))
+        return self._warn()
 
     def rebuild(self) -> None:
-        self._columns = {}
-        self._widen(rows(self._folder))
-        draft = self._folder / folder.HIDDEN / folder.VALUES
-        with draft.open("w", encoding="utf-8", newline="") as file:
-            self._write(file, [{name: name for name in self._columns}])
-            self._write(file, rows(self._folder))
-        draft.replace(self._folder / folder.VALUES)
+        self._columns = Columns()
+        self._columns.widen(rows(self._folder))
+        durable.replace_file(
+            self._folder / folder.VALUES, self._columns.text_of(rows(self._folder))
+        )
+        self._warn()
 
-    def _widen(self, rows: Iterable[Row]) -> bool:
-        before = len(self._columns)
-        for row in rows:
-            for name in row:
-                if len(self._columns) < COLUMNS_MAX // (1 + isinstance(name, _Entry)):
-                    self._columns.setdefault(name)
-                elif name not in self._columns and not self._has_warned:
-                    log.warning("%s is full, so only %s has %s", *_FILES, name)
-                    self._has_warned = True
-        return len(self._columns) > before
+    def catch_up(self) -> None:
+        if not is_current(self._folder):
+            self.rebuild()
 
-    def _write(self, file: TextIO, rows: Iterable[Row]) -> None:
-        csv.writer(file).writerows([cell(row.get(name)) for name in self._columns] for row in rows)
+    def _warn(self) -> None:
+        if self._columns.left_out and not self._has_warned:
+            log.warning("%s is full, so only %s has %s", *_FILES, self._columns.left_out)
+            self._has_warned = True
+
+
+def is_current(out: Path) -> bool:
+    """Releases up to 0.10.0 chose other columns, so only the rows of their tables are counted."""
+    if folder.last_step(out) < 0:
+        return True
+    if not (path := out / folder.VALUES).is_file():
+        return False
+    if not (out / folder.DUE).exists():
+        return sum(1 for _ in folder.whole_lines(path)) > sum(1 for _ in rows(out))
+    (columns := Columns()).widen(rows(out))
+    with path.open("rb") as file:
+        return all(file.read(len(e)) == e for e in columns.text_of(rows(out))) and not file.read(1)
 
 
 def rows(out: Path) -> Iterator[Row]:
@@ -72,10 +104,12 @@ def rows(out: Path) -> Iterator[Row]:
 def _scalars(line: bytes) -> Row:
     """Without the parts of files in whole/, since each step may bring new names of those."""
     values = not_finite.restored(json.loads(line))
-    parts = whole_files.names_of_parts(values)
-    own = {k: v for k, v in values.items() if k not in parts and not isinstance(v, list | dict)}
-    tables = (e for e in values.items() if isinstance(e[1], dict) and not whole_files.is_note(e[0]))
-    return own | {_Entry(k): v for each in tables for k, v in _entries(*each) if k not in own}
+    joined = parts.names_of_parts(values)
+    own = {k: v for k, v in values.items() if k not in joined and not isinstance(v, list | dict)}
+    tables = (
+        e for e in values.items() if isinstance(e[1], dict) and not parts.is_note(e[0], values)
+    )
+    return own | {Entry(k): v for each in tables for k, v in _entries(*each) if k not in own}
 
 
 def _entries(name: str, table: dict[str, Any]) -> Iterator[tuple[str, Any]]:

@@ -1,7 +1,6 @@
-"""Checks an output folder for gaps, repeats and damage. It changes nothing."""
+"""Checks an output folder for repeats and damage, and lists what it lacks. It changes nothing."""
 
 import itertools
-import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,12 +9,13 @@ import xxhash
 from msgspec import UNSET, Struct
 
 from lockstep.errors import LockstepError
-from lockstep.output import doubts, folder, losses, snapshots
+from lockstep.output import doubts, folder, lacking, snapshots
+from lockstep.output.due import Due
 from lockstep.output.file_errors import own_errors
-from lockstep.output.folder import NamedGap, Seal
+from lockstep.output.folder import Seal
+from lockstep.output.lacking import Cause
 from lockstep.protocol import result
 from lockstep.protocol.result import Extent, Result
-from lockstep.words import span
 
 PROBLEMS_MAX = 100
 _READ_BYTES = 1 << 20
@@ -30,27 +30,27 @@ class Verdict(Struct, frozen=True):
 
 
 @own_errors()
-def verify(path: str | os.PathLike[str]) -> Verdict:
-    """A run that stopped early is sound if the steps that it has are."""
-    out = Path(path)
+def verify(out: Path, due: Due | None = None) -> Verdict:
+    """`due` is for a caller who knows more of the run than the folder does."""
     provenance = folder.read_provenance(out)
     if provenance is None:
         raise LockstepError(
             f"{out} is not an output folder: it needs {folder.PROVENANCE} and {folder.HIDDEN}/"
         )
-    # Read before the lines, which a live run may add to.
-    promised = folder.read_summary(out).get("steps", 0)
-    problems = itertools.islice(_problems(out, provenance.first_step, promised), PROBLEMS_MAX)
+    lacks = lacking.of(out, due, reads=True)
+    texts = (each.text for each in lacks if each.cause is not Cause.UNMADE)
+    found = itertools.chain(_flaws(out, provenance.first_step), texts)
+    # What is made of damaged files may well be the sound copy.
+    problems = [*itertools.islice(found, PROBLEMS_MAX)] or [e.text for e in lacks[:PROBLEMS_MAX]]
     steps = sum(1 for _ in folder.whole_lines(out / folder.RESULTS))
     in_doubt = [*map(str, doubts.read(out))]
     return Verdict(provenance.first_step, steps, provenance.steps, [*in_doubt, *problems], in_doubt)
 
 
-def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
+def _flaws(out: Path, expected: int) -> Iterator[str]:
     seals, kept = _seals(out), snapshots.files_of(out)
     if (out / folder.FORKED).exists():
         yield (out / folder.FORKED).read_text()
-    gaps = folder.read_gaps(out)
     before: Seal | None = None
     seal: Seal | None = None
     for number, line in enumerate(folder.whole_lines(out / folder.RESULTS), 1):
@@ -62,8 +62,6 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
         if step < expected:
             yield f"line {number} has step {step} again, or out of order"
             continue
-        if step > expected:
-            yield _missing(expected, step, gaps)
         expected = step + 1
         while (seal is None or seal.step < step) and (following := next(seals, None)):
             before, seal = seal, following
@@ -79,16 +77,6 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
     for step, paths in sorted(kept.items()):  # A run may stop at a step that has no line yet.
         for path in paths:
             yield from _snapshot_damage(path, step, None)
-    if (end := max(promised, gaps[-1].last + 1 if gaps else 0)) > expected:
-        yield _missing(expected, end, gaps)
-    yield from snapshots.losses(out).values()
-    yield from losses.of_files(out).values()
-
-
-def _missing(first: int, end: int, gaps: list[NamedGap]) -> str:
-    text = f"{span(range(first, end))} {'is' if end == first + 1 else 'are'} missing"
-    reasons = [gap.reason for gap in gaps if gap.first < end and gap.last >= first]
-    return f"{text} ({'; '.join(reasons)})" if reasons else text
 
 
 def _seals(out: Path) -> Iterator[Seal]:
@@ -116,10 +104,10 @@ def _snapshot_damage(path: Path, step: int, digest: str | None) -> Iterator[str]
 
 def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:
     found = [] if folder.checksum(line) == seal.line else [f"step {seal.step}'s line was changed"]
-    files, joined = dict[str, bytes](), {}
+    files, joined, has_all = dict[str, bytes](), {}, True
     for name, checksum in seal.files.items():
         if not (folder.FILE_NAME.fullmatch(name) and (out / name).is_file()):
-            found.append(f"{name} is missing")
+            has_all = False  # That is among what it lacks.
             continue
         if seal.joined and name in seal.joined:
             joined[name] = parts = _parts_in(out / name, seal.joined[name])
@@ -136,7 +124,7 @@ def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:
             seal.step, *digests, line, files, seal.format, UNSET if seal.joined is UNSET else joined
         )
     )
-    if not found and folder.checksum(whole) != seal.hash:
+    if has_all and not found and folder.checksum(whole) != seal.hash:
         found.append(f"step {seal.step} is not the result that was published")
     yield from found
 

@@ -1,11 +1,7 @@
 """whole/: each file that a run publishes in parts, joined under its own name.
 
-A line's `whole_files` maps the names of its parts to paths. Those in its `continued` follow the
-earlier parts, and `heads` may give such a file a new start, in hexadecimal,
-as `patches` may at any place. `taken_back` first
-voids so many bytes of the latest parts. The parts are the record: a file whose length is not the
-noted one is joined again, and so is one that is missing when the folder is opened.
-See journal/whole-files.md.
+The parts are the record: a file whose length is not the noted one is joined again, and so is one
+that is missing when the folder is opened. See journal/whole-files.md.
 """
 
 import contextlib
@@ -14,11 +10,10 @@ import itertools
 import json
 import logging
 import os
-import re
 import shutil
 from collections.abc import Iterable, Iterator
 from pathlib import Path, PurePath
-from typing import Any, BinaryIO, NamedTuple
+from typing import Any, BinaryIO
 
 import msgspec
 from msgspec import Struct
@@ -26,13 +21,10 @@ from msgspec import Struct
 from lockstep import durable
 from lockstep.output import folder
 from lockstep.output.compressed import Merger, Unmergeable, chunks_of
+from lockstep.output.parts import File, Part, files_in, joined_in, parts_of, unbroken
 
 log = logging.getLogger(__name__)
 
-_PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "taken_back"
-_PATCHES = "patches"
-_QUIT = "quit"  # A failure, although the step's parts are not named so.
-_OF_A_FAILED_STEP = re.compile(r".*-\d+\.failed\.\w+")
 _OF_THE_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
 _FORMAT = 2  # Up to 1, a compressed file could have several streams.
 
@@ -43,36 +35,13 @@ class _Progress(Struct):
     format: int = 1
 
 
-class _File(NamedTuple):
-    prefix: str  # Of all its values, such as `replica0.`. It becomes a folder.
-    path: str
-    latest_name: str
-
-    def name_in(self, line: dict[str, Any]) -> str | None:
-        """In another step it may have another name, and its name may be another file's."""
-        paths = line.get(self.prefix + _PATHS)
-        if paths is None or paths.get(self.latest_name) == self.path:  # Early releases gave none.
-            return self.latest_name
-        return next((name for name, path in paths.items() if path == self.path), None)
-
-
-class _Part(NamedTuple):
-    file: str
-    continues: bool
-    patches: list[tuple[int, bytes]]
-    cut: int  # So many bytes at its end are void.
-
-
 class WholeFiles:
     def __init__(self, out: Path) -> None:
         self._out = out
         self._warned: set[str] = set()
         self._has_restored = False
         self._unfinished: dict[str, Merger] = {}  # Of the files whose last part ends in a stream.
-        try:
-            self._progress = msgspec.json.decode((out / folder.JOINED).read_bytes(), type=_Progress)
-        except (OSError, ValueError):
-            self._progress = _Progress(format=_FORMAT)
+        self._progress = _read_progress(out)
         if self._progress.format < _FORMAT:
             self._upgrade()
 
@@ -81,9 +50,9 @@ class WholeFiles:
         before = self._progress = _Progress(format=_FORMAT) if again else self._progress
         last = folder.last_step(self._out)
         was_cut = last < before.step  # The files then have parts that will come again.
-        files: dict[str, _File] = {}
-        for line in self._lines(before.step) if self._is_wanted() else ():
-            files |= {path: file for path, file in _files_in(line) if path not in files}
+        files: dict[str, File] = {}
+        for line in self._lines(before.step) if is_wanted(self._out) else ():
+            files |= {path: file for path, file in files_in(line) if path not in files}
         sizes = {} if was_cut else dict(before.sizes)
         for path, file in reversed(files.items()):  # The latest come last.
             try:
@@ -98,7 +67,7 @@ class WholeFiles:
         self._progress = _Progress(last, sizes, before.format)
         if files or was_cut or (again and (self._out / folder.JOINED).exists()):
             self._note_progress()
-        if not self._has_restored and before.step >= 0 and self._is_wanted():
+        if not self._has_restored and before.step >= 0 and is_wanted(self._out):
             self._restore()
         self._has_restored = True
 
@@ -141,9 +110,9 @@ class WholeFiles:
         restored: list[Path] = []
         for path, file, line in self._missing():
             try:
-                parts, _ = _parts_of(self._out, file, iter([line]))
+                parts, _ = parts_of(self._out, file, iter([line]))
                 if parts[0].continues:
-                    parts, _ = _parts_of(self._out, file, self._unbroken_lines())
+                    parts, _ = parts_of(self._out, file, unbroken(self._lines()))
                 restored.append(self._write(path, parts))
             except (OSError, ValueError, TypeError, AttributeError) as error:
                 log.warning("%s/%s is missing: %s", folder.WHOLE, path, error)
@@ -152,11 +121,11 @@ class WholeFiles:
                         each.unlink(missing_ok=True)
                     return
 
-    def _missing(self) -> Iterator[tuple[str, _File, dict[str, Any]]]:
+    def _missing(self) -> Iterator[tuple[str, File, dict[str, Any]]]:
         """Each with its latest line, if that line's part is there and no file has its place."""
         whole, seen = self._out / folder.WHOLE, {*self._warned}
         for line in self._lines():
-            for path, file in _files_in(line):
+            for path, file in files_in(line):
                 if path in seen:
                     continue
                 seen.add(path)
@@ -165,26 +134,20 @@ class WholeFiles:
                 if not (os.path.lexists(whole / path) or is_replaced) and os.path.lexists(part):
                     yield path, file, line
 
-    def _is_wanted(self) -> bool:
-        """Who links files/ to another disk may have no room for them here."""
-        parts = self._out / "files"
-        is_elsewhere = parts.is_symlink() or parts.is_mount()
-        return (self._out / folder.WHOLE if is_elsewhere else parts).exists()
-
-    def _join(self, path: str, of: _File, sizes: dict[str, int]) -> None:
+    def _join(self, path: str, of: File, sizes: dict[str, int]) -> None:
         target = self._target(path)
-        parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
+        parts, void = parts_of(self._out, of, self._lines(self._progress.step))
         is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
         if not (parts[0].continues and is_whole and not void and self._extend(path, parts)):
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
-            parts, _ = _parts_of(self._out, of, self._unbroken_lines())
+            parts, _ = parts_of(self._out, of, unbroken(self._lines()))
             self._write(path, parts)
         sizes.pop(path, None)
         if parts[-1].continues and target.exists():
             sizes[path] = target.stat().st_size
 
-    def _extend(self, path: str, parts: list[_Part]) -> bool:
+    def _extend(self, path: str, parts: list[Part]) -> bool:
         """Returns False if the file must be joined again instead."""
         with contextlib.suppress(Unmergeable), self._target(path).open("r+b") as file:
             self._append(path, parts, file)
@@ -197,7 +160,7 @@ class WholeFiles:
             raise ValueError("its path leads out of the folder")
         return self._out / folder.WHOLE / path
 
-    def _write(self, path: str, parts: list[_Part]) -> Path:
+    def _write(self, path: str, parts: list[Part]) -> Path:
         target = self._target(path)
         self._unfinished.pop(path, None)
         self._make_room(path)
@@ -220,13 +183,13 @@ class WholeFiles:
             names = (each.with_name(f"{each.name}.removed{n or ''}") for n in itertools.count())
             each.rename(next(name for name in names if not name.exists()))
 
-    def _append(self, path: str, parts: list[_Part], file: BinaryIO) -> None:
+    def _append(self, path: str, parts: list[Part], file: BinaryIO) -> None:
         if not Merger.of(path, file):
             self._copy(parts, file)
         elif any(each.patches for each in parts):  # They fit only the parts' own bytes.
             raise Unmergeable
         else:
-            self._merge(path, map(self._read, parts), file)
+            self._merge(path, (each.read(self._out) for each in parts), file)
 
     def _merge(self, path: str, parts: Iterable[Iterator[bytes]], file: BinaryIO) -> None:
         merger = self._unfinished.pop(path, None) or Merger.of(path, file)
@@ -236,11 +199,7 @@ class WholeFiles:
         if merger.is_within_a_stream:  # Another process has to join the file again.
             self._unfinished[path] = merger
 
-    def _read(self, part: _Part) -> Iterator[bytes]:
-        with (self._out / part.file).open("rb") as source:
-            yield from chunks_of(source, part.cut)
-
-    def _copy(self, parts: list[_Part], file: BinaryIO) -> None:
+    def _copy(self, parts: list[Part], file: BinaryIO) -> None:
         for part in parts:
             file.seek(0, os.SEEK_END)
             with (self._out / part.file).open("rb") as source:
@@ -262,28 +221,24 @@ class WholeFiles:
                     return
                 yield json.loads(line)
 
-    def _unbroken_lines(self) -> Iterator[dict[str, Any]]:
-        for line, before in itertools.pairwise(itertools.chain(self._lines(), [{"step": -1}])):
-            yield line
-            if before["step"] != line["step"] - 1:
-                raise ValueError(f"the folder has no step {line['step'] - 1}")
+
+def is_wanted(out: Path) -> bool:
+    """Who links files/ to another disk may have no room for them here."""
+    parts = out / "files"
+    is_elsewhere = parts.is_symlink() or parts.is_mount()
+    return (out / folder.WHOLE if is_elsewhere else parts).exists()
 
 
-def joined_in(out: Path) -> set[str]:
-    """The paths within whole/ that the folder's lines name. Other files there are the user's."""
-    lines = (line for line in folder.whole_lines(out / folder.RESULTS) if _PATHS.encode() in line)
-    whole = (json.loads(line) for line in lines if folder.step_of(line) is not None)
-    paths = {PurePath(path) for line in whole for path, _ in _files_in(line)}
-    return {str(path) for path in paths if not path.is_absolute() and ".." not in path.parts}
+def noted_sizes(out: Path) -> dict[str, int]:
+    """Of the files that have several parts."""
+    return _read_progress(out).sizes
 
 
-def is_note(name: str) -> bool:
-    """Whether a result's dictionary of that name says how to join files."""
-    return name.rpartition(".")[2] in (_PATHS, _HEADS, _PATCHES, _TAKEN_BACK)
-
-
-def names_of_parts(line: dict[str, Any]) -> set[str]:
-    return {file.prefix + file.latest_name for _, file in _files_in(line)}
+def _read_progress(out: Path) -> _Progress:
+    try:
+        return msgspec.json.decode((out / folder.JOINED).read_bytes(), type=_Progress)
+    except (OSError, ValueError):
+        return _Progress(format=_FORMAT)
 
 
 @contextlib.contextmanager
@@ -294,6 +249,7 @@ def _replacing(target: Path) -> Iterator[BinaryIO]:
             yield file
             _sync(file)
         draft.replace(target)
+        durable.sync(target.parent)
     finally:
         draft.unlink(missing_ok=True)
 
@@ -301,41 +257,3 @@ def _replacing(target: Path) -> Iterator[BinaryIO]:
 def _sync(file: BinaryIO) -> None:
     file.flush()
     os.fdatasync(file.fileno())
-
-
-def _files_in(line: dict[str, Any]) -> Iterator[tuple[str, _File]]:
-    for key, paths in line.items():
-        if key.rpartition(".")[2] == _PATHS and isinstance(paths, dict):
-            prefix = key.removesuffix(_PATHS)
-            for name, path in paths.items():
-                yield str(PurePath(prefix.rstrip("."), str(path))), _File(prefix, path, name)
-
-
-def _parts_of(out: Path, of: _File, lines: Iterator[dict[str, Any]]) -> tuple[list[_Part], int]:
-    """In order, since the file last began afresh, and how many bytes before them are void.
-
-    The lines go backwards.
-    """
-    parts: list[_Part] = []
-    void = 0
-    for line in lines:
-        name = of.name_in(line)
-        if not (name and folder.FILE_NAME.fullmatch(file := line.get(of.prefix + name, ""))):
-            continue
-        # A failed step that has only emptied the file leaves no bytes to take back.
-        has_failed = _OF_A_FAILED_STEP.fullmatch(file) or line.get(of.prefix + _QUIT)
-        may_be_void = void or (parts and has_failed)
-        if may_be_void and void >= (size := (out / file).stat().st_size):
-            void -= size
-        else:
-            given = [(0, line.get(of.prefix + _HEADS, {}).get(name))]
-            given += line.get(of.prefix + _PATCHES, {}).get(name, [])
-            patches = [(at, bytes.fromhex(text)) for at, text in given if text]
-            parts.append(_Part(file, name in line.get(of.prefix + _CONTINUED, ()), patches, void))
-            void = 0
-            if not parts[-1].continues:
-                break
-        void += line.get(of.prefix + _TAKEN_BACK, {}).get(name, 0)
-    if not parts:
-        raise ValueError("no file has that name")
-    return parts[::-1], void

@@ -20,15 +20,17 @@ from lockstep.client.logs import save_logs
 from lockstep.client.packing import Captured, Packed, Source, capture, packing
 from lockstep.client.rank_count import Offer
 from lockstep.client.remote import Run
+from lockstep.client.verdicts import require_whole
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
 from lockstep.errors import LockstepError
 from lockstep.linux.cpus import usable_cpus
-from lockstep.output import data_link, doubts, folder, losses, ownership
+from lockstep.output import data_link, doubts, folder, lacking, ownership
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import LocalShape
+from lockstep.output.lacking import Cause
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import LOGS, TRACE_LOGS
 from lockstep.protocol.client import Cancel, RunStatus
@@ -203,7 +205,7 @@ def _require_local(output: Output) -> None:
 def complete_summary(
     output: Output, packed: Packed, accept_changed_inputs: bool, wanted: Steering = ()
 ) -> dict[str, Any] | None:
-    """`None` if the program has steps to add to the folder. One that may not is refused."""
+    """`None` if the program has something to add to the folder. One that may not is refused."""
     if not (output.last and (earlier := continuing.in_folder(output.path))):
         return None
     verdict = continuing.verdict_on(earlier, packed, accept_changed_inputs, wanted)
@@ -215,7 +217,12 @@ def complete_summary(
     if verdict is not Verdict.COMPLETE or not is_summed_up:
         return None
     doubts.require_none(output.path)
-    return None if output.gaps or losses.by_step(output.path) or output.holes() else summary
+    output.table.catch_up()
+    lacks = lacking.of(output.path)
+    if any(each.cause is not Cause.UNMADE for each in lacks):
+        return None
+    require_whole(output.path, 0, lacks)
+    return summary
 
 
 def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> None:
@@ -256,8 +263,9 @@ def admit(
         wanted = spec_of(packed).steering
         verdict = continuing.verdict_on(earlier, packed, accept_changed_inputs, wanted)
     elif output.last:
+        lacks = "".join(f", and {each.text}" for each in lacking.of(output.path)[:1])
         raise LockstepError(
-            f"the saved state of the run in {output.path} is gone, so it cannot be resumed"
+            f"the saved state of the run in {output.path} is gone, so it cannot be resumed{lacks}"
         )
     spec = spec_of(packed)
 

@@ -39,8 +39,8 @@ from lockstep.cluster.slurm.sentinel import Sentinels
 from lockstep.cluster.slurm.slurm import Start
 from lockstep.cluster.slurm.step import Step
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.output import doubts, folder, losses, snapshots, steering
-from lockstep.output.output import Output
+from lockstep.output import doubts, folder, lacking, snapshots, steering
+from lockstep.output.output import Output, mend
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few, span
@@ -314,9 +314,10 @@ class Job:
         if failure := folder.failure_of(self.out):
             raise RunFailed(failure)
         doubts.require_none(self.out)
-        if lost := losses.reasons(self.out):
+        mend(self.out)
+        if lacks := lacking.of(self.out):
             raise LockstepError(
-                f"the run has ended, but {lost[0]}. `lockstep verify` lists all gaps"
+                f"the run has ended, but {lacks[0].text}. `lockstep verify` lists all gaps"
             )
         provenance, steps = folder.read_provenance(self.out), folder.last_step(self.out) + 1
         if provenance and provenance.first_step:  # It began at a checkpoint from elsewhere.

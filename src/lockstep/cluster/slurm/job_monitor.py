@@ -12,6 +12,7 @@ from lockstep.client.collect import Observer, Progress
 from lockstep.client.feed import TICK_S
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.remote import Run, connect
+from lockstep.client.verdicts import NotOnItsNodes
 from lockstep.cluster import admin
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
@@ -108,7 +109,9 @@ class JobMonitor:
             self._state.note_progress(status.record)
             if progress.written != written:
                 written, moved_at = progress.written, now
-            if recovering and now - max(moved_at, inquired_at) > INQUIRE_AFTER_S:
+            if (recovering or progress.trouble) and now - max(
+                moved_at, inquired_at
+            ) > INQUIRE_AFTER_S:
                 self._give_up_hosts()
                 inquired_at = time.monotonic()
             if status.alone and over.is_set():  # The checkpoint copies its saved steps.
@@ -179,6 +182,8 @@ class _Follower(threading.Thread):
     def run(self) -> None:
         try:
             self._run.fetch(self._out, follow=True, observe=self._note, allow_doubts=True)
+        except NotOnItsNodes:
+            pass  # The job that ends the run names that.
         except Exception as error:
             self._error = error
 

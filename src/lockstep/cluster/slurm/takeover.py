@@ -15,12 +15,12 @@ from pathlib import Path
 
 from lockstep.client import access
 from lockstep.client.access import Access
-from lockstep.client.collect import Incomplete
 from lockstep.client.feed import result_at
 from lockstep.client.gaps import Missing
 from lockstep.client.leader import Leader, find_run
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
+from lockstep.client.verdicts import Incomplete, NotOnItsNodes
 from lockstep.cluster import admin
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.slurm import job_monitor
@@ -29,7 +29,7 @@ from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.cluster.slurm.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.output import folder, losses, steering
+from lockstep.output import folder, lacking, steering
 from lockstep.output.output import Output
 from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
 from lockstep.protocol.record import Member, Phase, RunRecord
@@ -154,6 +154,8 @@ def save(
                 raise Lacking(_OUT_OF_DATE)
             # With the last snapshot, if the run has finished.
             run.fetch(out, allow_gaps=True, allow_doubts=True)
+        except NotOnItsNodes:
+            pass  # The job that ends the run names that.
         except (Missing, Incomplete) as error:
             return str(error).partition(". ")[0]
         return ""
@@ -184,7 +186,8 @@ def _report_new_failure(leader: Leader, run: Run, status: RunStatus, out: Path) 
         with suppress(Missing):
             failure = failure_in(_result(leader, status, record.published).line)
     if failure and _follows(leader, status, out):
-        run.fetch(out, snapshot_of_stop=True, allow_doubts=True)
+        with suppress(NotOnItsNodes):
+            run.fetch(out, snapshot_of_stop=True, allow_doubts=True)
         raise RunFailed(failure)
 
 
@@ -223,7 +226,7 @@ def _silent(leader: Leader, hosts: set[str]) -> set[str]:
 def _is_past_mending(record: RunRecord, checkpoints: Checkpoints) -> bool:
     """Whether the folder lacks only what the newest checkpoint would not redo."""
     out = checkpoints.out
-    lost = [*losses.by_step(out), *(gap.last for gap in folder.read_gaps(out))]
+    lost = [each.steps[-1] for each in lacking.of(out, with_made=False)]
     is_whole = folder.last_step(out) == record.published
     is_behind = bool(lost) and max(lost) <= checkpoints.last_step
     return is_whole and is_behind and record.phase is not Phase.FINISHED
