@@ -12,7 +12,7 @@ is a week-old copy. So before etcd starts:
 
 Raft's data names each member by its address. So a disk counts as empty once this member, or most
 members, have other addresses. If that leaves the ledger empty or old, the leader rebuilds it from
-the nodes.
+the nodes. Only the users' usage is on no node, so the member takes that along.
 Disks of different ages can leave one member unable to follow, so such a member starts again.
 Two members that hear each other must come to serve. So a disk also counts as empty if etcd fails
 on it. And a member that has long been the only one of its etcd gives way to a newer etcd, or else
@@ -37,9 +37,10 @@ from pathlib import Path
 import msgspec
 
 from lockstep.cluster.etcd_program import Version, checked_version
+from lockstep.controller.core.sharing.usage import USERS_PREFIX
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
-from lockstep.ledger.etcd import EtcdLedger
+from lockstep.ledger.etcd import NAMESPACE, EtcdLedger
 from lockstep.ledger.gateway import Gateway
 from lockstep.ledger.interface import Unavailable
 from lockstep.linux.syscalls import die_with_parent
@@ -58,6 +59,7 @@ _STRANDED_S = 30.0
 _LATELY_STRANDED_S = 10.0
 """The same, once it has served: its disk is then no old copy, and work must resume within 30 s."""
 _STOP_S = 10.0
+_MOVED = "raft.moved"  # Data from other addresses, until its usage is in the new ledger.
 
 log = logging.getLogger(__name__)
 
@@ -100,6 +102,8 @@ class EtcdMember:
         self._initial = set(range(len(members)))  # The members of the etcd that it starts or joins.
         if has_data and self._has_moved():
             log.warning("the members have other addresses now, so this one's data is set aside")
+            shutil.rmtree(data / _MOVED, ignore_errors=True)
+            (data / "raft").rename(data / _MOVED)
             self._begin_empty("")
         write_private(data / "addresses", " ".join([self._urls[number], *self._urls]).encode())
 
@@ -108,11 +112,38 @@ class EtcdMember:
         port = self._members[self._number][1] + 2
         context = self._credential.server_context()
         await asyncio.start_server(self._tell, self._bind, port, ssl=context)
+        carrying = asyncio.create_task(self._carry_usage())
         try:
             await self._run(await self._settle())
         finally:
+            carrying.cancel()
+            await asyncio.wait([carrying])
             await self._gateway.close()
             await self._own.close()
+
+    async def _carry_usage(self) -> None:
+        """A controller waits for 2 s before it leads an empty ledger, so it mostly finds these."""
+        if not (moved := self._data / _MOVED).exists():
+            return
+        prefix = f"{NAMESPACE}/{USERS_PREFIX}"
+        try:
+            async with self._alone({"force-new-cluster": "true", "data-dir": moved}) as old:
+                keys = await old.read(prefix)
+        except LockstepError as error:
+            log.warning("the users' usage stays in %s: %s", moved, error)
+            return
+        endpoints = [format_address(*each) for each in self._members]
+        new = EtcdLedger(endpoints, self._credential.ledger_context(), "")
+        try:
+            for key, value in sorted(keys.items(), reverse=True):  # Today's is written soonest.
+                while True:
+                    with contextlib.suppress(Unavailable):
+                        await new.swap({key: None}, {key: value})
+                        break
+                    await asyncio.sleep(_RETRY_S)
+        finally:
+            await new.close()
+        self._set_aside(moved)
 
     def _has_moved(self) -> bool:
         if not (self._data / "addresses").exists():  # Releases before 0.3.0 kept none.
@@ -197,13 +228,13 @@ class EtcdMember:
         raise Unavailable("this member has stopped catching up")
 
     def _begin_empty(self, token: str) -> None:
-        self._set_aside()
+        self._set_aside(self._data / "raft")
         self._belong_to(token)
 
-    def _set_aside(self) -> None:
-        if (self._data / "raft").exists():
+    def _set_aside(self, raft: Path) -> None:
+        if raft.exists():
             shutil.rmtree(self._data / "raft.before", ignore_errors=True)
-            (self._data / "raft").rename(self._data / "raft.before")
+            raft.rename(self._data / "raft.before")
 
     def _belong_to(self, token: str) -> None:
         write_private(self._data / "token", token.encode())
@@ -231,6 +262,9 @@ class EtcdMember:
 
     async def _start(self, flags: dict[str, object]) -> Process:
         self._standing.running, self._standing.sound = True, False
+        return await self._spawn(flags)
+
+    async def _spawn(self, flags: dict[str, object]) -> Process:
         return await asyncio.create_subprocess_exec(
             self._program,
             *(f"--{name}={value}" for name, value in flags.items()),
@@ -275,9 +309,10 @@ class EtcdMember:
         """
         log.warning("no other member has this etcd's data, so it goes on with member %d", number)
         write_private(self._data / "token", b"")
+        self._standing.sound = False
         async with self._alone({"force-new-cluster": "true"}) as old:
             keys = await old.read("")
-        self._set_aside()
+        self._set_aside(self._data / "raft")
         self._initial = {self._number}
         async with self._alone({"initial-cluster-token": (token := _new_token())}) as new:
             for key, value in keys.items():
@@ -293,7 +328,7 @@ class EtcdMember:
         with socket.create_server((_LOOPBACK, 0)) as a, socket.create_server((_LOOPBACK, 0)) as b:
             client, peer = a.getsockname(), b.getsockname()
         apart = {"listen-client-urls": _url(*client), "listen-peer-urls": _url(*peer)}
-        process = await self._start(self._flags("new") | apart | flags)
+        process = await self._spawn(self._flags("new") | apart | flags)
         ledger = EtcdLedger([format_address(*client)], self._credential.ledger_context(), "")
         try:
             while process.returncode is None and not await ledger.gateway.serving(_ASK_S):

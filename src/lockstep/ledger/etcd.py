@@ -16,6 +16,7 @@ from lockstep.ledger.etcd_history import History
 from lockstep.ledger.gateway import Gateway, Json, encode
 from lockstep.ledger.interface import Unavailable
 
+NAMESPACE = "lockstep"
 UPKEEP_EVERY_S = 30.0
 """Also how much history is kept. Lockstep needs none."""
 _WASTE_BYTES_MAX = 256 << 20
@@ -33,7 +34,7 @@ class EtcdLedger:
         self,
         endpoints: Sequence[str],
         context: ssl.SSLContext,
-        namespace: str = "lockstep",
+        namespace: str = NAMESPACE,
         upkeep: bool | None = None,
     ) -> None:
         """By default, an etcd gets `upkeep` only if no other program uses it."""

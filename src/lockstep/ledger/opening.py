@@ -44,7 +44,7 @@ def key_files(url: str) -> list[str]:
 
 
 def _open_etcd(text: str, credential: Credential) -> Ledger:
-    from lockstep.ledger.etcd import EtcdLedger
+    from lockstep.ledger.etcd import NAMESPACE, EtcdLedger
 
     place, _, query = text.partition("?")
     members, _, namespace = place.partition("/")
@@ -66,4 +66,4 @@ def _open_etcd(text: str, credential: Credential) -> Ledger:
             raise LockstepError(f"cannot load etcd's TLS files ({files}): {error}") from None
     else:
         context = credential.ledger_context()
-    return EtcdLedger(endpoints, context, namespace.strip("/") or "lockstep", _UPKEEP[upkeep])
+    return EtcdLedger(endpoints, context, namespace.strip("/") or NAMESPACE, _UPKEEP[upkeep])
