@@ -167,3 +167,14 @@ def test_a_run_that_was_put_back_does_not_offer_a_checkpoint_of_its_abandoned_st
     run.cancel()
     assert abandoned not in saved_in(folder)
     assert len(list(folder.glob("superseded-*"))) == 1
+
+
+def test_a_checkpoint_that_a_user_has_written_there_stays(lab):
+    run = lab.submit(TASKS)
+    next_checkpoint(run)
+    own = run.checkpoint(lab.shared / run.id, pause=False)
+    for _ in range(5):
+        next_checkpoint(run)
+    run.cancel()
+    Checkpoint.find(own).check()
+    assert len(saved_in(lab.shared / run.id)) <= 5

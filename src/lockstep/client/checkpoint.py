@@ -189,6 +189,8 @@ def _write(
     head = Head(run=record.id, spec=record.spec, origin=origin, doubts=doubts)
     files.note_doubts(folder, record)
     if existing := _existing(leader, folder, head):
+        (existing.path / files.AUTOMATIC).unlink(missing_ok=True)  # It is the user's from now on.
+        durable.sync(existing.path)
         ready(existing.head.origin.step)
         return existing
     target = folder / files.step_name(origin.step)

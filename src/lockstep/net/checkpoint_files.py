@@ -27,6 +27,7 @@ CHECKSUM = "checksum"
 BUNDLE = "bundle.zip"
 STEP = re.compile(r"step-(\d+)")
 DRAFT = ".draft-"
+AUTOMATIC = "automatic"  # An empty file, in a checkpoint that no user has asked for.
 
 
 class Head(Struct, frozen=True, kw_only=True):
@@ -75,6 +76,12 @@ def note_doubts(folder: Path, record: RunRecord) -> None:
         if head.run == record.id and not {*doubts} <= {*head.doubts}:
             noted = structs.replace(head, format=CHECKPOINT_FORMAT, doubts=doubts)
             durable.replace_file(path / HEAD, text_of(noted), racing=True)
+
+
+def outdated(folder: Path, older: Iterable[Path], record: RunRecord) -> list[Path]:
+    """Those of the `older` checkpoints that may go. A user's stay until the user deletes them."""
+    automatic = {path for path in older if (path / AUTOMATIC).exists()}
+    return sorted(automatic - {last_sound(folder, record)})
 
 
 def last_sound(folder: Path, record: RunRecord) -> Path | None:

@@ -178,6 +178,7 @@ class _Export:
             # Other nodes may discard the draft, and begin it again, while this one checks it.
             own = draft.rename(f"{draft}-{os.urandom(8).hex()}")
             files.checked_parts(own, self._head)
+            (own / files.AUTOMATIC).touch()
             durable.replace_file(own / files.HEAD, files.text_of(self._head), racing=True)
             if target.exists() and not self._is_done():  # The run was put back to before it.
                 target.rename(folder / f"superseded-{draft.name.removeprefix(files.DRAFT)}")
@@ -189,7 +190,7 @@ class _Export:
         self._ahead = saved[: saved.index(target)] if target in saved else []
         record = self._run.latest or self._record
         files.note_doubts(folder, record)
-        for path in sorted({*older} - {files.last_sound(folder, record)}):
+        for path in files.outdated(folder, older, record):
             _discard(path)
         self._discard_earlier_drafts()
         return target
