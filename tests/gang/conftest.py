@@ -6,7 +6,9 @@ import lockstep
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.linux import landlock
+from lockstep.worker.gang.files import working_folder
 from tests.cluster import rig
+from tests.gang.folders import Folders
 from tests.gang.programs import OPEN_MPI
 from tests.waiting import eventually
 
@@ -22,6 +24,12 @@ def _cancel_runs(cluster):
 def local(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("gangs"), 2, 2, virtual=True) as local:
         yield local
+
+
+@pytest.fixture
+def folders(tmp_path, monkeypatch):
+    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
+    return Folders(tmp_path)
 
 
 @pytest.fixture

@@ -15,9 +15,6 @@ import pytest
 
 import lockstep
 from lockstep.packed import torn
-from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
-from lockstep.protocol.work import Turn
-from lockstep.worker.gang.files import working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
@@ -131,26 +128,6 @@ def test_a_link_to_an_input_outlasts_the_input_s_name(tmp_path):
     assert (tmp_path / "out/results.jsonl").read_text().count('[["42",false]]') == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs are links, in each start")
-@pytest.mark.parametrize("way", ["copied as a link", "renamed in the start"])
-def test_a_file_that_was_made_of_an_input_keeps_its_contents(launch, tmp_path, way):
-    (tmp_path / "bundle-0").mkdir()
-    (tmp_path / "bundle-0/input").write_text("given")
-    for name, step in (("first", 0), ("second", 1)):
-        folder, path = launch(name, step)
-        if "start" in way and (path / "input").exists():
-            (path / "input").rename(path / "own")
-        folder.keep([])
-        if not step:
-            if "link" in way:
-                shutil.copy(path / "input", path / "own", follow_symlinks=False)
-                (path / "input").unlink()
-            (path / ("input" if "link" in way else "own")).write_text("new")
-            saved = (path / "own").read_text()
-            folder.keep([], Turn(name, step, True, False, None))
-    assert (path / "own").read_text() == saved
-
-
 def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/table").write_text("42")
@@ -230,94 +207,6 @@ def test_later_ranks_find_folders_and_links_as_the_saved_steps_left_them(tmp_pat
     assert not [*tmp_path.rglob(".ranks-*")]
 
 
-@pytest.fixture
-def launch(tmp_path, monkeypatch):
-    """Starts one node's working folder, and returns it with its path."""
-    monkeypatch.setenv(WRITTEN_VARIABLE, str(tmp_path / "written"))
-    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
-
-    def start(name, first_step, node=0):
-        (bundle := tmp_path / f"bundle-{node}").mkdir(exist_ok=True)
-        order = Launch(b"", ["a", "b"], node, first_step, [], b"")
-        folder = working_folder.WorkingFolder(bundle, name, order, tmp_path / "scratch/spare", {})
-        return folder, working_folder.top_of(bundle, name)
-
-    return start
-
-
-@pytest.mark.parametrize("repeats", [True, False], ids=["writes again", "writes nothing"])
-def test_a_replay_may_make_its_folders_again_or_leave_them_out(launch, repeats):
-    for name, first_step in (("first", 0), ("second", 1)):
-        folder, path = launch(name, first_step)
-        folder.keep([])
-        for step in range(first_step, 3):
-            if repeats or not first_step:
-                (path / f"at-{step}").mkdir()
-                (path / f"at-{step}/frame").write_text(str(step))
-                (path / f"link-{step}").symlink_to(f"at-{step}/frame")
-            folder.keep([], Turn(name, step, True, bool(first_step), None))
-        assert [each.read_text() for each in sorted(path.glob("link-*"))] == [*"012"]
-
-
-def test_a_folder_into_which_an_unsaved_step_has_moved_files_stays(launch):
-    folder, path = launch("first", 0)
-    (path / "draft").mkdir()
-    (path / "draft/log").write_text("precious")
-    folder.keep([])
-    (path / "draft").rename(path / "final")
-    folder.keep([], Turn("first", 1, True, False, None))
-    _, path = launch("second", 1)
-    assert [str(each.relative_to(path)) for each in path.rglob("*")] == ["final", "final/log"]
-
-
-def test_what_only_an_unsaved_try_has_made_does_not_come_back(launch, tmp_path):
-    folder, path = launch("first", 0)
-    folder.keep([])
-    (path / "best").symlink_to("saved")
-    folder.keep([], Turn("first", 0, True, False, None))
-    (path / "best").unlink(), (path / "best").symlink_to("unsaved"), (path / "crash").mkdir()
-    (path / "crash/dump").write_text("atoms")
-    folder.keep([], Turn("first", 1, True, False, None))
-    for name, step in (("second", 1), ("third", 2)):
-        folder, path = launch(name, step)
-        assert [(each.name, each.readlink().name) for each in path.iterdir()] == [("best", "saved")]
-        folder.keep([])
-        folder.keep([], Turn(name, step, True, False, None))
-    assert (tmp_path / "written/best").readlink().name == "saved"
-    assert (tmp_path / "written/crash/dump").read_text() == "atoms"
-
-
-def test_the_only_checkpoint_stays_although_its_step_is_not_saved(launch):
-    folder, path = launch("first", 0)
-    folder.keep([])
-    for step in range(2):
-        (path / f"at-{step}").mkdir(), (path / f"at-{step}/state").write_text(str(step))
-        shutil.rmtree(path / f"at-{step - 1}", ignore_errors=True)
-        folder.keep([], Turn("first", step, True, False, None))
-    _, path = launch("second", 1)
-    assert [each.read_text() for each in path.glob("at-*/state")] == ["1"]
-
-
-def test_a_file_may_take_a_folder_s_place(launch):
-    folder, path = launch("first", 0)
-    (path / "model").mkdir(), (path / "model/part").write_text("1")
-    folder.keep([])
-    shutil.rmtree(path / "model"), (path / "model").touch()
-    folder.keep([], Turn("first", 0, True, False, None))
-    _, path = launch("second", 1)
-    assert [(each.name, each.is_file()) for each in path.iterdir()] == [("model", True)]
-
-
-def test_a_late_node_knows_the_files_of_its_own_launch(launch, tmp_path):
-    early, path = launch("g", 1)
-    (path / "top").write_text("of rank 0")
-    early.keep([])
-    late, path = launch("g", 1, node=1)
-    (path / "top").write_text("")
-    late.keep([])
-    assert (tmp_path / "written/top").read_text() == "of rank 0"
-
-
 def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_path):
     code = """
     import gzip, io
@@ -330,35 +219,6 @@ def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_p
     """
     run = cluster.submit(gang(tmp_path, code, 1, 10, mpi=False))
     eventually(lambda: run.status().record.published == 9)
-
-
-def test_a_late_node_does_not_empty_a_file_that_all_ranks_open(tmp_path):
-    code = """
-    from lockstep.worker.gang.files.working_folder import WorkingFolder
-    def late(self, bundle, gang, launch, *more, start=WorkingFolder.__init__):
-        while launch.owners[:1] != bytes([launch.node]) and not (HERE / "out/written/top").exists():
-            time.sleep(0.01)
-        start(self, bundle, gang, launch, *more)
-    if 'bundles' in Path(__file__).parts:  # On a node.
-        WorkingFolder.__init__ = late
-    def main(rank):
-        Path("top").write_text("" if rank.number else "of rank 0")
-        for step in rank.steps():
-            step.save("x", 0)
-    """
-    assert (run_locally(tmp_path, code, 1) / "top").read_text() == "of rank 0"
-
-
-def test_a_file_that_later_ranks_on_two_nodes_empty_as_they_start_is_empty(tmp_path, monkeypatch):
-    monkeypatch.setenv(WRITTEN_VARIABLE, str(written := tmp_path / "written"))
-    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
-    written.mkdir()
-    (written / "queue").write_text("job")
-    launch, bundle = Launch(b"", ["a", "b"], 0, 1, [], b""), tmp_path / "bundle"
-    folder = working_folder.WorkingFolder(bundle, "g", launch, tmp_path / "scratch/spare", {})
-    (working_folder.top_of(bundle, "g") / "queue").write_text("")
-    folder.keep([])
-    assert (written / "queue").read_text() == ""
 
 
 def test_a_file_that_later_ranks_empty_is_empty(tmp_path):
@@ -650,9 +510,10 @@ def test_folders_removals_and_a_failing_rank_s_last_file_are_kept(tmp_path):
             step.save("x", 0)
     """
     written = run_locally(tmp_path, code, 1, ranks=1)
-    with pytest.raises(lockstep.RunFailed, match="it blew up"):
+    with pytest.raises(lockstep.RunFailed, match=r"(?s)it blew up.*unsaved"):
         run_locally(tmp_path, code, 3, ranks=1)
-    assert {each.name for each in written.rglob("*")} == {"dumps", "crash", "mark"}
+    assert {each.name for each in written.rglob("*")} == {"dumps", "mark"}
+    assert (tmp_path / "out/.lockstep/unsaved/dumps/crash").read_text() == "atoms"
 
 
 def test_an_archive_stays_one_stream_and_a_linked_rank_s_log_is_whole(cluster, tmp_path):

@@ -1,8 +1,9 @@
-"""In a local run, what a step appends to a file of the working folder appears once."""
+"""Later ranks find the working folder as the last saved step left it, and nothing appears twice."""
 
 import bz2
 import gzip
 import os
+import shutil
 import struct
 
 import pytest
@@ -10,9 +11,7 @@ from ase.build import bulk
 from ase.io import Trajectory, read
 
 import lockstep
-from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
-from lockstep.protocol.work import Turn
-from lockstep.worker.gang.files import working_folder
+from tests.gang.folders import contents_of
 from tests.gang.test_files_of_ranks import run_locally
 
 APPENDS = """
@@ -35,7 +34,8 @@ def main(rank):
 def test_steps_that_a_kill_or_a_failure_repeats_append_once(tmp_path):
     with pytest.raises(lockstep.RunFailed, match="AssertionError"):
         run_locally(tmp_path, APPENDS, 7, ranks=1)
-    assert (tmp_path / "out/written/log").read_text().split() == [*"012345"]
+    assert (tmp_path / "out/written/log").read_text().split() == [*"01234"]
+    assert (tmp_path / "out/.lockstep/unsaved/log").read_text().split() == [*"012345"]
     (tmp_path / "mended").touch()
     written = run_locally(tmp_path, APPENDS, 7, ranks=1)
     for name, decode in {"log": bytes, "t.gz": gzip.decompress, "t.bz2": bz2.decompress}.items():
@@ -44,59 +44,35 @@ def test_steps_that_a_kill_or_a_failure_repeats_append_once(tmp_path):
     assert (written / "counted").read_bytes() == struct.pack("q", 7) + bytes(7 * 999)
 
 
-class Ranks:
-    """One node's, in one launch."""
-
-    def __init__(self, bundle, generation, step, replays=0):
-        bundle.mkdir(exist_ok=True)
-        self._name, first = f"launch-{generation}", step - replays
-        launch = Launch(b"", ["a"], 0, first, [], b"", first_new=step, generation=generation)
-        self._folder = working_folder.WorkingFolder(bundle, self._name, launch, bundle / "s/s", {})
-        self.path = working_folder.top_of(bundle, self._name)
-        self._folder.keep([])
-
-    def append(self, step, **texts):
-        for name, text in texts.items():
-            with (self.path / name).open("a") as file:
-                file.write(text)
-        self._folder.keep([], Turn(self._name, step, True, False, None))
-
-    def files(self):
-        return texts_in(self.path)
+def start(folders, step, nodes=(0,)):
+    """Of ranks that write nothing before their first step."""
+    path = folders.start(step, nodes)
+    folders.look()
+    return path
 
 
-def texts_in(folder):
-    return {each.name: each.read_text() for each in folder.iterdir()}
-
-
-@pytest.fixture
-def launch(tmp_path, monkeypatch):
-    monkeypatch.setenv(WRITTEN_VARIABLE, str(tmp_path / "written"))
-    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
-    return lambda *given, node=0, **more: Ranks(tmp_path / f"bundle-{node}", *given, **more)
+def append(folders, **texts):
+    """Makes a step of that."""
+    for name, text in texts.items():
+        with (folders.paths[0] / name).open("a") as file:
+            file.write(text)
+    assert not folders.end_step()
 
 
 @pytest.mark.parametrize("width", [1, 700_000])
-def test_later_ranks_find_the_files_of_the_last_saved_step(launch, tmp_path, width):
-    first = launch(1, 0)
+def test_later_ranks_find_the_files_of_the_last_saved_step(folders, width):
+    path = start(folders, 0)
     for step, letter in enumerate("abcde"):
-        first.append(step, log=letter * width, **{"new": letter} if step == 3 else {})
-        os.utime(first.path / "log", ns=(step, step))
-        first.append(step)
-    second = launch(2, 3)
-    assert second.files() == {"log": "a" * width + "b" * width + "c" * width}
-    assert (second.path / "log").stat().st_mtime_ns == 2
-    second.append(3, log="D", new="d")
-    assert texts_in(tmp_path / "written") == second.files() == launch(3, 4).files()
-    assert (tmp_path / ".lockstep/unsaved/log.from-step-3").read_text() == "d" * width + "e" * width
-    assert launch(4, 1).files() == {"log": "a" * width}
-
-
-def test_a_replay_finds_what_the_saved_steps_have_written(launch):
-    first = launch(1, 0)
-    for step, letter in enumerate("abcd"):
-        first.append(step, log=letter)
-    assert launch(2, 3, replays=2).files() == {"log": "abc"}
+        with (path / "log").open("a") as log:
+            log.write(letter * width)
+        os.utime(path / "log", ns=(step, step))
+        append(folders, **{"new": letter} if step == 3 else {})
+    path, saved = start(folders, 3), b"a" * width + b"b" * width + b"c" * width
+    assert contents_of(path) == {"log": saved}
+    assert (path / "log").stat().st_mtime_ns == 2
+    append(folders, log="D", new="d")
+    assert folders.fetch() == {"log": saved + b"D", "new": b"d"} == contents_of(start(folders, 4))
+    assert contents_of(start(folders, 1)) == {"log": b"a" * width}
 
 
 MOVES = {
@@ -107,68 +83,125 @@ MOVES = {
 }
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["made by a step", "found"])
 @pytest.mark.parametrize("how", MOVES)
-def test_saved_bytes_that_an_unsaved_step_has_moved_stay(launch, tmp_path, how, is_noted):
-    (tmp_path / "written").mkdir()
-    if is_noted:
-        launch(1, 0).append(0, part="b")
-    else:
-        (tmp_path / "written/part").write_text("b")
-    (second := launch(2, 1)).append(1, all="a")
-    MOVES[how](second.path / "part")
-    second.append(2, all="b")
-    for generation in (3, 4):
-        assert launch(generation, 2).files().items() >= second.files().items()
+def test_saved_bytes_that_an_unsaved_step_has_moved_come_back(folders, how):
+    start(folders, 0), append(folders, part="b")
+    path = start(folders, 1)
+    append(folders, all="a")
+    MOVES[how](path / "part")
+    append(folders, all="b")
+    assert contents_of(start(folders, 2)) == {"part": b"b", "all": b"a"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its earlier bytes are gone")
-def test_a_file_that_an_unsaved_step_has_rewritten_is_put_back(launch):
-    first = launch(1, 0)
-    first.append(0, state="9", log="a")
-    (first.path / "state").write_text("10")
-    first.append(1, log="b")
-    assert launch(2, 1).files() == {"state": "9", "log": "a"}
+def test_a_file_that_an_unsaved_step_has_rewritten_is_put_back(folders):
+    path = start(folders, 0)
+    append(folders, state="9", log="a")
+    (path / "state").write_text("10")
+    append(folders, log="b"), append(folders, log="c")
+    assert contents_of(start(folders, 2)) == {"state": b"10", "log": b"ab"}
+    assert contents_of(start(folders, 1)) == {"state": b"9", "log": b"a"}
 
 
-def test_one_that_only_saved_steps_have_rewritten_hinders_nothing(launch):
-    first = launch(1, 0)
-    first.append(0, state="9", log="a")
-    (first.path / "state").write_text("10")
-    first.append(1, log="b"), first.append(2, log="c")
-    assert launch(2, 2).files() == {"state": "10", "log": "ab"}
+@pytest.mark.parametrize("way", ["copied as a link", "renamed in the start"])
+def test_a_file_that_was_made_of_an_input_keeps_its_contents(folders, way):
+    folders.inputs = {"input": "given"}
+    for step in range(2):
+        path = folders.start(step)
+        if "start" in way and (path / "input").exists():
+            (path / "input").rename(path / "own")
+        folders.look()
+        if not step:
+            if "link" in way:
+                shutil.copy(path / "input", path / "own", follow_symlinks=False)
+                (path / "input").unlink()
+            (path / ("input" if "link" in way else "own")).write_text("new")
+            saved = (path / "own").read_text()
+            folders.end_step()
+    assert (path / "own").read_text() == saved == ("given" if "link" in way else "new")
 
 
-def test_a_file_that_later_ranks_begin_afresh_keeps_its_saved_steps(launch, tmp_path):
-    first = launch(1, 0)
-    first.append(0, log="a"), first.append(1, log="b")
-    ((second := launch(2, 1)).path / "log").write_text("")
-    second.append(1, log="b")
-    assert texts_in(tmp_path / "written") == {"log": "b", "log.before-step-1": "a"}
+def test_folders_and_links_go_back_too(folders):
+    path = folders.start(0)
+    (path / "draft").mkdir(), (path / "draft/log").write_text("precious")
+    folders.look()
+    (path / "best").symlink_to("saved")
+    folders.end_step()
+    (path / "draft").rename(path / "final"), (path / "crash").mkdir()
+    (path / "best").unlink(), (path / "best").symlink_to("unsaved")
+    folders.end_step()
+    saved = {"draft": None, "draft/log": b"precious", "best": "saved"}
+    assert contents_of(start(folders, 1)) == saved == folders.fetch()
+
+
+def test_a_file_may_take_a_folder_s_place_and_give_it_back(folders):
+    path = start(folders, 0)
+    for step in range(3):
+        if step == 1:
+            shutil.rmtree(path / "model"), (path / "model").touch()
+        else:
+            (path / "model").unlink(missing_ok=True)
+            (path / "model").mkdir(), (path / "model/part").write_text("1")
+        wanted = contents_of(path)
+        folders.end_step()
+        path = start(folders, step + 1)
+        assert contents_of(path) == wanted == folders.fetch()
+
+
+def test_a_node_does_not_empty_a_file_that_all_ranks_open(folders):
+    folders.start(0, nodes=(0, 1))
+    for path, text in zip(folders.paths, ("", "of rank 1"), strict=True):
+        (path / "top").write_text(text)
+    folders.look(), folders.end_step()
+    assert folders.fetch() == {"top": b"of rank 1"} == contents_of(start(folders, 1, (0, 0)))
+
+
+def test_a_file_that_later_ranks_on_two_nodes_empty_as_they_start_is_empty(folders):
+    start(folders, 0, nodes=(0, 0)), append(folders, queue="job"), folders.fetch()
+    folders.start(1, nodes=(0, 1))
+    for path in folders.paths:
+        (path / "queue").write_text("")
+    folders.look()
+    assert not folders.end_step()
+    assert folders.fetch() == {"queue": b"", "queue.before-step-1": b"job"}
+
+
+@pytest.mark.parametrize("how", ["in the start", "after it has grown", "and keep open"])
+def test_a_file_that_later_ranks_begin_afresh_keeps_its_saved_steps(folders, how):
+    (
+        start(folders, 0),
+        append(folders, log="a"),
+        append(folders, **{"log": "b"} if "grown" in how else {}),
+    )
+    path = folders.start(2)
+    "start" in how or folders.look()
+    with (path / "log").open("w") as log:
+        "open" in how or log.close()
+        "start" in how and folders.look()
+        append(folders, log="c")
+    assert folders.fetch() == {"log": b"c", "log.before-step-2": b"ab" if "grown" in how else b"a"}
+
+
+def test_a_file_that_steps_rewrite_gives_the_same_results_with_any_starts(folders):
+    results = []
+    for starts in ({0}, {0, 1, 2, 3}):
+        for step in range(4):
+            path = start(folders, step) if step in starts else folders.paths[0]
+            (path / "restart").write_text(f"{step} " * (step + 1))
+            folders.end_step()
+        results.append(contents_of(folders.out / "files"))
+    assert results[0] == results[1]
 
 
 @pytest.mark.parametrize("mode", "aw")
-def test_only_a_trajectory_that_is_begun_afresh_is_set_aside(launch, tmp_path, mode):
+def test_only_a_trajectory_that_is_begun_afresh_is_set_aside(folders, mode):
     for step in range(2):
-        ranks = launch(step + 1, step)
-        with Trajectory(ranks.path / "md.traj", mode) as frames:
+        with Trajectory(folders.start(step) / "md.traj", mode) as frames:
+            folders.look()
             for number in range(3 + step):
                 (atoms := bulk("Cu").repeat(4)).rattle(seed=9 * step + number)
                 frames.write(atoms)
-        ranks.append(step)
-    aside = "md.traj.before-step-1"
-    lengths = {each.name: len(read(each, ":", "traj")) for each in (tmp_path / "written").iterdir()}
-    assert lengths == ({"md.traj": 7} if mode == "a" else {"md.traj": 4, aside: 3})
-
-
-def test_a_late_node_of_an_earlier_launch_takes_nothing_back(launch):
-    launch(1, 0).append(0, log="a")
-    launch(3, 1).append(1, log="b")
-    assert launch(2, 1, node=1).files() == {"log": "ab"}
-
-
-def test_files_of_a_release_without_notes_stay_whole(launch, tmp_path):
-    (tmp_path / "written").mkdir(), (tmp_path / "written/log").write_text("ab")
-    launch(1, 2).append(2, log="c")
-    assert launch(2, 3).files() == {"log": "abc"}
-    assert launch(3, 2).files() == {"log": "ab"}
+        folders.end_step()
+    lengths = {n: len(read(folders.out / "written" / n, ":", "traj")) for n in folders.fetch()}
+    assert lengths == (
+        {"md.traj": 7} if mode == "a" else {"md.traj": 4, "md.traj.before-step-1": 3}
+    )

@@ -2,7 +2,6 @@
 
 import gzip
 import os
-import random
 import shutil
 import signal
 
@@ -11,8 +10,6 @@ import pytest
 import lockstep
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
-from lockstep.protocol import file_changes
-from lockstep.protocol.file_changes import SavedFile
 from tests.gang.programs import gang, values
 from tests.waiting import eventually
 
@@ -41,7 +38,9 @@ def main(rank):
 
 def fetched(run, out):
     run.fetch(out, follow=True)
-    found = (path for path in (out / "written").rglob("*") if path.is_file())
+    found = (
+        path for path in (out / "written").rglob("*") if path.is_file() and not path.is_symlink()
+    )
     return {str(path.relative_to(out / "written")): path.read_bytes() for path in found}
 
 
@@ -131,7 +130,6 @@ def test_a_file_that_later_ranks_begin_afresh_stays(cluster, tmp_path):
 @pytest.mark.parametrize(
     ("body", "error"),
     [
-        ("open('a', 'w').truncate(257 << 20)", r"with a, .* over 256 MiB.*os\.chdir"),
         ("Path('../a').write_text('1')", r"\.\./a, which would be lost"),
         (
             "Path('a').write_text(str(step.number))\n            if step.number: return",
@@ -187,19 +185,6 @@ def test_so_do_confined_ranks_on_several_hosts(hosts, tmp_path):
     run.wait()
     run.resume(program(tmp_path, 5, 3, 10))
     require_whole(fetched(run, tmp_path / "out"), 5, 3, 10)
-
-
-def test_any_edit_of_a_file_comes_out_of_its_changes():
-    draw, content, old = random.Random(0), bytearray(), b""
-    for _ in range(300):
-        new = bytearray(old[: draw.choice([len(old), draw.randint(0, len(old))])])
-        new += draw.randbytes(draw.choice([0, 7, 4096, 20_000]))
-        for _ in range(draw.choice([0, 1, 3]) if new else 0):
-            new[draw.randrange(len(new))] ^= 1
-        change, data = file_changes.between(b"", old, SavedFile(old := bytes(new)))
-        file_changes.apply(change, memoryview(data), content)
-        assert content == old
-    assert file_changes.between(b"", old, SavedFile(old + b"more"))[1] == b"more"
 
 
 def test_a_file_of_the_user_s_is_not_overwritten(cluster, tmp_path):

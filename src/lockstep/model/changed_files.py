@@ -5,19 +5,23 @@ step is saved already and must stay publishable. So it gets both files, and stop
 """
 
 import operator
+import stat
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import msgspec
 
 from lockstep.errors import RUN_FAILED
 from lockstep.model.builder import Block, Builder
+from lockstep.model.packs import Chunks
 from lockstep.model.publishing import File
 from lockstep.model.step import AnalysisStep, Piece
 from lockstep.model.storing import Stored
 from lockstep.protocol import file_changes
-from lockstep.protocol.file_changes import Change, Changes, Claim, Files
-from lockstep.protocol.gang import CHANGES, FOLDER
+from lockstep.protocol.file_changes import Change, Changes, Claim, Claims
+from lockstep.protocol.gang import CHANGES, FOLDER, INDEX, PACK, WHOLE_FILES
+from lockstep.protocol.saved_folder import Index, WholeFiles, digest_of
 
 
 class _Claimant(NamedTuple):
@@ -25,17 +29,24 @@ class _Claimant(NamedTuple):
     claim: Claim
     has_changed: bool  # In this step.
 
+    def rank(self) -> tuple[int, bytes, bool, int, bytes]:
+        """As `Entry.rank`."""
+        nbytes, digest = self.claim[:2]
+        return max(nbytes, 0), digest * (nbytes > 0), self.has_changed, nbytes, digest
+
 
 class _Verdict(NamedTuple):
     writer: int  # The partition whose file later ranks find.
-    is_clash: bool
+    is_clash: bool = False
+    is_whole: bool = False  # Its change would not fit what others have published.
 
 
 _Verdicts = dict[bytes, _Verdict]
+_NO_CLAIM = Claim(-2, b"", False)
 
 
 def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
-    if FOLDER not in piece:  # Every partition has it, or none.
+    if INDEX not in piece and WHOLE_FILES not in piece:  # Every partition has it, or none.
         return
     first = len(recorder.graph.tasks)
 
@@ -46,7 +57,8 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
     def joined(block: Block) -> Block:
         return step._reduce(step._next_label("the ranks' files"), operator.add, block)
 
-    changes, files = (given(CHANGES), given(FOLDER)) if CHANGES in piece else (None, None)
+    changes = given(CHANGES) if CHANGES in piece else None
+    files = {n: given(n) for n in sorted(piece) if n.startswith(FOLDER) and CHANGES in piece}
     [claims] = recorder.call("files", _claims_in, (step.partition, changes))
     [verdicts] = recorder.call("files", _settle, (joined(claims),))
     verdicts = step._broadcast(step._next_label("the ranks' files"), verdicts)
@@ -60,43 +72,73 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
         task.builtin = True
 
 
-def _claims_in(partition: int, packed: bytes | None) -> list[tuple[bytes, _Claimant]]:
+def _claims_in(partition: int, packed: Any) -> list[tuple[bytes, _Claimant]]:
     if packed is None:
         return []
-    changes = msgspec.msgpack.decode(packed, type=Changes)
-    changed = {each.name for each in changes.changes}
-    return [(n, _Claimant(partition, claim, n in changed)) for n, claim in changes.claims.items()]
+    own = msgspec.msgpack.decode(packed, type=Claims)
+    changed = {each.name for each in own.changes}
+    claims = dict.fromkeys(changed, _NO_CLAIM) | own.claims
+    return [(n, _Claimant(partition, claim, n in changed)) for n, claim in sorted(claims.items())]
 
 
 def _settle(claims: list[tuple[bytes, _Claimant]]) -> _Verdicts:
-    """All may open or remove a file that one writes, and all may write the same."""
-    by_name, verdicts = defaultdict[bytes, list[_Claimant]](list), {}
+    by_name = defaultdict[bytes, list[_Claimant]](list)
     for name, claimant in claims:
         by_name[name].append(claimant)
-    for name, nodes in by_name.items():
-        if nodes[1:] and any(each.has_changed for each in nodes):
-            writer = max(nodes, key=lambda each: (*each.claim[:2], each.has_changed))
-            others = (each.claim for each in nodes if each.claim.digest != writer.claim.digest)
-            is_clash = any(each.nbytes > 0 or writer.claim.builds_on_earlier for each in others)
-            verdicts[name] = _Verdict(writer.partition, is_clash)
-    return verdicts
+    return {
+        name: _verdict_on([each for each in all_ if each.claim != _NO_CLAIM] or all_[:1])
+        for name, all_ in by_name.items()
+        if all_[1:] and any(each.has_changed for each in all_)
+    }
+
+
+def _verdict_on(claimants: list[_Claimant]) -> _Verdict:
+    """All may open or remove a file that one writes, and all may write the same."""
+    writer = max(claimants, key=_Claimant.rank)
+    others = [each.claim for each in claimants if each.claim[:2] != writer.claim[:2]]
+    if any(each.nbytes > 0 or writer.claim.builds_on_earlier for each in others):
+        return _Verdict(writer.partition, is_clash=True, is_whole=True)
+    for each in claimants:
+        if each.claim[:2] == writer.claim[:2] and not each.has_changed:  # It is published already.
+            return _Verdict(each.partition)
+    is_late = writer.claim.is_new and not all(each.is_new for each in others)
+    return _Verdict(writer.partition, is_whole=is_late and writer.claim.nbytes > 0)
 
 
 def _share_of(
-    partition: int, packed: bytes | None, state: bytes | None, verdicts: _Verdicts
+    partition: int, packed: Any, state: dict[str, Any], verdicts: _Verdicts
 ) -> tuple[list[Change], list[bytes]]:
-    if packed is None or state is None:
+    if packed is None:
         return [], []
-    own = msgspec.msgpack.decode(packed, type=Changes)
-    alone = _Verdict(partition, False)
-    pairs = zip(own.changes, own.data, strict=True)
-    share = [pair for pair in pairs if verdicts.get(pair[0].name, alone) == alone]
-    if clashes := [name for name in own.claims if verdicts.get(name, alone).is_clash]:
-        files = msgspec.msgpack.decode(state, type=Files)
-        for name in (each for each in clashes if each in files and files[each].data):
-            suffix = f".from-partition-{partition}".encode() * (verdicts[name].writer != partition)
-            share.append(file_changes.between(name + suffix, b"", files[name]))
+    own, alone = msgspec.msgpack.decode(packed, type=Changes), _Verdict(partition)
+    share = [pair for pair in _paired(own) if verdicts.get(pair[0].name, alone) == alone]
+    for name, claim in own.claims.items():
+        if (verdict := verdicts.get(name, alone)).is_whole and claim.nbytes > 0:
+            suffix = f".from-partition-{partition}" * (verdict.writer != partition)
+            data, mode = _saved_file(state, name)
+            facts = digest_of(data), len(data), bool(mode & stat.S_IXUSR), ((0, len(data)),)
+            share.append((Change(file_changes.with_suffix(name, suffix), *facts), data))
     return [change for change, _ in share], [data for _, data in share]
+
+
+def _paired(own: Changes) -> Iterator[tuple[Change, bytes]]:
+    parts = filter(None, own.data)
+    for change in own.changes:
+        its, left = [], change.given_bytes
+        while left:
+            its.append(next(parts))
+            left -= len(its[-1])
+        yield change, b"".join(its)
+
+
+def _saved_file(state: dict[str, Any], name: bytes) -> tuple[bytes, int]:
+    """Its bytes and its mode."""
+    if WHOLE_FILES in state:
+        file = msgspec.msgpack.decode(state[WHOLE_FILES], type=WholeFiles)[name]
+        return file.data or b"", file.mode
+    index = msgspec.msgpack.decode(state[INDEX], type=Index)
+    chunks, entry = Chunks(index.packs, lambda pack: state[PACK + pack]), index.entries[name]
+    return b"".join(map(chunks.read, entry.digests())), entry.mode
 
 
 def _with_data(changes: list[Change], data: list[Stored]) -> list[tuple[Change, Stored]]:
@@ -106,7 +148,7 @@ def _with_data(changes: list[Change], data: list[Stored]) -> list[tuple[Change, 
 def _as_values(changed: list[tuple[Change, Stored]], verdicts: _Verdicts) -> dict[str, Any]:
     if not changed:
         return {}
-    changed = sorted(changed, key=lambda pair: pair[0].name)
+    changed = sorted(changed, key=lambda pair: (not pair[0].source, pair[0].name))
     head = file_changes.head_of([change for change, _ in changed])
     parts = (part for _, data in changed for part in data.parts)
     file = File(Stored(changed[0][1].step, (head, *parts)), file_changes.SUFFIX)

@@ -173,7 +173,7 @@ class Rank(ABC):
     working_folder: Path | None = None
     """Where it begins, if Lockstep keeps what it writes there. An inline rank has none."""
     notes_folder: Path | None = None
-    """It outlasts the ranks. There is one only where unsaved steps' files do, as in a local run."""
+    """Only for ranks that take over from a local run of 0.10.0: what its ranks have left there."""
     first_step: int
     """0, or the step after the one that `pieces` are from."""
     pieces: Mapping[int, Mapping[str, Any]]
@@ -230,6 +230,12 @@ class Rank(ABC):
 
         A folder stands for its files, and a program for its work and the pipes that it reads.
         A signal stands for its timers, whose handler writes nothing of a step.
+        """
+
+    def mark_files(self) -> None:  # noqa: B027
+        """Later ranks find the working folder as it is now. `written/` gets the whole step's files.
+
+        One rank of each node calls it within a step, while the others there wait.
         """
 
 

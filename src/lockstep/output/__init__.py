@@ -3,7 +3,7 @@
 In reading order:
 
     Writing it                folder, output, table, file_errors
-    Files made of parts       joining, parts, whole_files, compressed, ranks_files
+    Files made of parts       joining, parts, whole_files, compressed, ranks_files, recipes
     Its figures               meter, spending, timeline
     A folder that has a past  histories, versions, aside
     Links out of it           data_link, linked_files

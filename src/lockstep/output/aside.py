@@ -19,7 +19,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import doubts, folder, losses, parts, steering
+from lockstep.output import doubts, folder, losses, parts, ranks_files, steering
 from lockstep.output.folder import Provenance, Seal
 from lockstep.output.table import Table
 
@@ -84,6 +84,7 @@ def finish(out: Path) -> Aside | None:
     for name in folder.FILE_FOLDERS:
         files = _files_from(out, name, first).items()
         _move([path for path, step in files if not _is_users(path, sealed.get(step))], draft / name)
+    ranks_files.move_aside(out, draft)
     notes = [out / folder.LOST / str(step) for step in losses.of_files(out) if step >= first]
     _move(notes, draft / folder.LOST)
     doubts.move(out, draft, first)

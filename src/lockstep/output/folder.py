@@ -41,7 +41,11 @@ HIDDEN = ".lockstep"
 DRAFTS = f"{HIDDEN}/drafts"
 SEALS = f"{HIDDEN}/seals.jsonl"
 JOINED = f"{HIDDEN}/joined.json"  # How far whole/ has come. Without it, that is made again.
-APPLIED = f"{HIDDEN}/applied.json"  # The same for written/, if it is made of results.
+APPLIED = f"{HIDDEN}/applied.json"  # The same for written/.
+UNSAVED = f"{HIDDEN}/unsaved"  # What a gang's ranks wrote in steps that failed.
+NOTES_OF_RANKS = tuple(
+    f"{HIDDEN}/{name}" for name in ("lengths.jsonl", "written.jsonl", "ranks", "written.lock")
+)  # Up to 0.10.0, a local run's ranks filled written/ themselves.
 LOST = f"{HIDDEN}/lost"  # A note for each step that lacks a file, since no node could give it.
 DUE = f"{HIDDEN}/due.json"
 TIMINGS = f"{HIDDEN}/timings.jsonl"

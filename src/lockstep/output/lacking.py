@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep.output import due as dues
-from lockstep.output import folder, losses, pending, snapshots, table, whole_check
+from lockstep.output import folder, losses, pending, ranks_files, snapshots, table, whole_check
 from lockstep.output.due import Due
 from lockstep.output.folder import NamedGap, Provenance
 from lockstep.words import span
@@ -130,5 +130,6 @@ def _of_last_snapshot(out: Path, provenance: Provenance, due: Due, end: int) -> 
 
 def _of_made_files(out: Path, is_over: bool, reads: bool) -> Iterator[str]:
     yield from whole_check.flaws(out, reads)
+    yield from ranks_files.flaws(out, reads)
     if is_over and not table.is_current(out):  # Until then, any kill may leave it a row short.
         yield f"{folder.VALUES} does not have the values of {folder.RESULTS}"

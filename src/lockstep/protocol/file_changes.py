@@ -1,12 +1,11 @@
 """What a step has changed in a gang's working folder, as its piece and its result have it.
 
-See journal/working-folders-on-a-cluster.md.
+See journal/the-folder-is-part-of-the-step.md.
 """
 
-import stat
 import struct
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
@@ -15,66 +14,57 @@ from msgspec import Struct
 VALUE, SUFFIX = "working_folder", ".changes"
 """The name under which a result has its file of changes, and that file's ending."""
 
-_PAGE_BYTES = 4096
 _HEAD = struct.Struct("<8sQ")
 _MAGIC = b"LSCHANG1"
+_NAME_BYTES_MAX = 255
+
+Spans = tuple[tuple[int, int], ...]
+"""Offsets and lengths."""
 
 
-class SavedFile(Struct, frozen=True, array_like=True):
-    data: bytes | None  # None if it was removed.
-    since: int = -1  # The first new step of the ranks that last changed it.
-    mode: int = 0
-    changed_ns: int = 0
-
-    def rank(self) -> tuple[int, int, bytes]:
-        """The higher counts. Of one launch's nodes, all may open what one writes."""
-        if self.data is None:
-            return self.since, -1, b""
-        return self.since, len(self.data), xxhash.xxh3_128_digest(self.data)
-
-
-Files = dict[bytes, SavedFile]
-
-
-class Change(Struct, frozen=True, array_like=True):
+class Change(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Gives a file its size and some of its bytes. The others stay."""
 
     name: bytes
-    digest: bytes  # Of the whole file afterwards, or empty if it is removed.
-    nbytes: int = 0
-    is_executable: bool = False
-    spans: tuple[tuple[int, int], ...] = ()  # Offsets and lengths.
+    digest: bytes  # Of the whole file afterwards, or empty if the name is then no file.
+    nbytes: int
+    is_executable: bool
+    spans: Spans
+    link: bytes | None = None  # A link's text, or empty for a folder.
+    source: bytes = b""  # It begins as a copy of what that name had before the step.
+
+    @property
+    def given_bytes(self) -> int:
+        return sum(nbytes for _, nbytes in self.spans)
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it needs nothing of earlier changes."""
+        return self.given_bytes == self.nbytes
 
 
 class Claim(NamedTuple):
-    """What one node's ranks have made of a file since they started."""
+    """What one node's ranks have made of a name since they started."""
 
     nbytes: int  # -1 if they have removed it.
     digest: bytes
     builds_on_earlier: bool  # It still has bytes that earlier ranks wrote.
+    is_new: bool = False  # This step is the first in which they have changed it.
 
 
 class Changes(Struct, frozen=True, array_like=True):
-    """One node's, in a block of its first piece."""
+    """One partition's. A change without a claim gives way to any other of that name."""
 
     claims: dict[bytes, Claim]
     changes: list[Change]
-    data: list[bytes]  # For each change, its spans joined.
+    data: list[bytes]  # The bytes of all spans, in parts of which none belongs to two changes.
 
 
-def between(name: bytes, old: bytes, new: SavedFile) -> tuple[Change, bytes]:
-    """With its bytes: whole pages of what both have, and then the rest."""
-    if (data := new.data) is None:
-        return Change(name, b""), b""
-    common, spans = min(len(old), len(data)), list[tuple[int, int]]()
-    for at in () if data.startswith(old) else range(0, common, _PAGE_BYTES):
-        if old[at : (end := min(at + _PAGE_BYTES, common))] != data[at:end]:
-            start = spans.pop()[0] if spans and sum(spans[-1]) == at else at
-            spans.append((start, end - start))
-    spans += [(common, len(data) - common)] * (len(data) > common)
-    digest, is_executable = xxhash.xxh3_128_digest(data), bool(new.mode & stat.S_IXUSR)
-    change = Change(name, digest, len(data), is_executable, (*spans,))
-    return change, b"".join(data[at : at + nbytes] for at, nbytes in spans)
+class Claims(Struct, frozen=True, array_like=True):
+    """`Changes`, for a reader that needs no data."""
+
+    claims: dict[bytes, Claim]
+    changes: list[Change]
 
 
 def head_of(changes: list[Change]) -> bytes:
@@ -83,16 +73,25 @@ def head_of(changes: list[Change]) -> bytes:
     return _HEAD.pack(_MAGIC, len(packed)) + packed
 
 
-def read(file: bytes) -> Iterator[tuple[Change, memoryview]]:
-    if len(file) < _HEAD.size or not file.startswith(_MAGIC):
+def read(file: BinaryIO) -> Iterator[tuple[Change, int]]:
+    """Each with the offset of its bytes."""
+    head = file.read(_HEAD.size)
+    if len(head) < _HEAD.size or not head.startswith(_MAGIC):
         raise ValueError("it is no file of changes that this release knows")
-    at = _HEAD.size + _HEAD.unpack_from(file)[1]
-    for change in msgspec.msgpack.decode(file[_HEAD.size : at], type=list[Change]):
-        yield change, memoryview(file)[at : (at := at + sum(n for _, n in change.spans))]
+    at = _HEAD.size + _HEAD.unpack(head)[1]
+    if at > file.seek(0, 2):
+        raise ValueError("it is cut short")
+    file.seek(_HEAD.size)
+    for change in msgspec.msgpack.decode(file.read(at - _HEAD.size), type=list[Change]):
+        yield change, at
+        at += change.given_bytes
 
 
-def apply(change: Change, data: memoryview, content: bytearray) -> None:
-    del content[change.nbytes :]
-    content.extend(bytes(change.nbytes - len(content)))
-    for offset, nbytes in change.spans:
-        content[offset : offset + nbytes], data = data[:nbytes], data[nbytes:]
+def with_suffix(name: bytes, suffix: str) -> bytes:
+    """A checksum replaces the end of a name that would be too long."""
+    folder, slash, last = name.rpartition(b"/")
+    if len(last) > (room := _NAME_BYTES_MAX - len(suffix)):
+        last = last[: room - 8].decode(errors="ignore").encode() + (
+            xxhash.xxh32_hexdigest(last).encode()
+        )
+    return folder + slash + last + suffix.encode()

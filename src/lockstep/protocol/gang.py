@@ -21,7 +21,9 @@ RANK_COUNT = "rank count"
 RANKS_MAX = 1 << 40
 
 WRITTEN_VARIABLE = "LOCKSTEP_WRITTEN_FOLDER"
-"""For the nodes of a local run: where the files from the ranks' working folders are kept."""
+"""For the nodes of a local run: its `written/`."""
+SHELF_VARIABLE = "LOCKSTEP_SHELF_FOLDER"
+"""For the same: a folder on their disk for the packs of large files."""
 
 WORKING_PREFIX = ".ranks-"
 """Begins the name of a launch's own folder, within a node's copy of the program."""
@@ -45,10 +47,18 @@ LEFT = HIDDEN + "left 1"
 """Marks that of a rank that left `main` after the step, with the steps that the run then had."""
 UNFINISHED = HIDDEN + "unfinished 1"
 """Only in pieces of 0.9.1: the files that a rank fed through a pipe, each with its marker."""
-FOLDER = STATE + HIDDEN + "folder 1"
-"""On a cluster, in every piece: a mark, or in a node's first piece the files of its ranks."""
+FOLDER = STATE + HIDDEN + "folder "
+"""Begins the names of the blocks that have the working folder."""
+INDEX = FOLDER + "2"
+"""In every piece of a gang that keeps files: a `saved_folder.Index`, or else a mark."""
+PACK = FOLDER + "pack "
+WHOLE_FILES = FOLDER + "1"
+"""In place of the index, in pieces of 0.10.0 on a cluster."""
 CHANGES = HIDDEN + "changes 1"
-"""Beside those files: what the step has changed in them."""
+"""Beside an index: what the step has changed in those files."""
+
+LACKS_FILES = 999
+"""The `tries` of a gang that must start again with more of its files on each node."""
 
 IN_DOUBT = 1 / 8
 """What a second without progress counts, for a rank that may yet go on by itself."""
@@ -100,10 +110,21 @@ def state_of(piece: Piece) -> Piece:
     return {name.removeprefix(STATE): piece[name] for name in names}
 
 
+def as_before() -> Blob:
+    """Stands for the block of the same name in the step before, which is then not copied."""
+    return mark("as before")
+
+
+def with_unchanged_files(piece: Piece, before: Piece) -> Piece:
+    form = as_before().form
+    names = (name for name, blob in piece.items() if name.startswith(FOLDER) and blob.form == form)
+    return piece | {name: before[name] for name in names if name in before}
+
+
 def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) -> Piece:
     """The piece of a step without a state. Like any other, it is enough to go on from."""
-    earlier = state_of(before).items()
-    state = {STATE + name: blob for name, blob in earlier if name not in (UNFINISHED, CHANGES)}
+    earlier = ((n, blob) for n, blob in state_of(before).items() if n not in (UNFINISHED, CHANGES))
+    state = {STATE + n: blob for n, blob in earlier if not (STATE + n).startswith(FOLDER)}
     return state | blobs | {TRAIL: mark(Trail.of(step - 1, before).then(digest))}
 
 
@@ -144,7 +165,6 @@ class Launch(Struct, array_like=True):
     is_trial: bool = False
     is_lasting: bool = False  # Its ranks may have served the last launch, and may serve the next.
     first_new: int = 0  # The steps from `first_step` up to this one are replayed.
-    generation: int = 0
 
 
 class Probed(Struct, frozen=True, array_like=True):

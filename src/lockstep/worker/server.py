@@ -33,14 +33,17 @@ from lockstep.worker import canonical, execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
-NO_PRELOAD = "--no-preload"
+NO_PRELOAD, KEEPS_FILES = "--no-preload", "--keeps-files"
 _ROOM_BYTES_MIN, _FULL_DISK_RETRY_S = 4 << 20, 0.5
 
 
-def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) -> None:
+def serve(
+    agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None, keeps_files: bool
+) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real".
 
-    `loaded` is None at first. A server that starts again without the program is told it.
+    `loaded` is None at first. A server that starts again without the program is told it, and
+    whether its gang `keeps_files`.
     """
     oom.die_early(oom.USER_CODE)
     syscalls.keep_freed_memory()
@@ -61,17 +64,18 @@ def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) 
         loaded = Loaded(program.ranks_max, bundled=bundled_sides(program))
         if isinstance(gang := program.simulate, Gang):
             loaded.is_malleable, loaded.is_lasting = bool(gang.malleable), bool(gang.lasting)
+            keeps_files = bool(gang.keeps_files)
         prints.flush()  # Or each worker would print the rest again.
         if threads.prevent_forking():
             os.chdir(folder)
-            known = [NO_PRELOAD, json.encode(loaded).decode()]
+            known = [NO_PRELOAD, json.encode(loaded).decode(), *[KEEPS_FILES] * keeps_files]
             os.execve(sys.executable, [*sys.orig_argv, *known], environment)
     if program and isinstance(program.simulate, Gang):
         _prepare_launches()
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(structs.replace(loaded, release=release())))
     try:
-        _Server(agent, program, folder, mode == "timers").run()
+        _Server(agent, program, folder, mode == "timers", keeps_files).run()
     except Exception as error:
         agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
         raise
@@ -124,13 +128,18 @@ def _load(folder: Path) -> Program:
 
 class _Server:
     def __init__(
-        self, agent: socket.socket, program: Program | None, folder: Path, timers: bool
+        self,
+        agent: socket.socket,
+        program: Program | None,
+        folder: Path,
+        timers: bool,
+        keeps_files: bool,
     ) -> None:
         """Without a `program`, the workers load it from the bundle's `folder`."""
         self._agent = agent
         self._program = program
         self._folder = folder.absolute()
-        self._timers = timers
+        self._timers, self._keeps_files = timers, keeps_files
         self._launchers: set[int] = set()
         self._orphans = orphans.Orphans()
         self._workers: dict[int, int] = {}
@@ -186,7 +195,8 @@ class _Server:
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                Service(link, Handover(memory), self._loaded, self._folder, gates).run()
+                site = self._folder, gates, self._keeps_files
+                Service(link, Handover(memory), self._loaded, *site).run()
             else:
                 program = self._loaded()
                 Worker(link, Handover(memory), program, request.cpu, self._timers, gates).run()

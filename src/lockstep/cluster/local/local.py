@@ -22,7 +22,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
 from lockstep.output.folder import LocalShape
 from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
-from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE
+from lockstep.protocol.gang import SHELF_VARIABLE, WORKING_PREFIX, WRITTEN_VARIABLE
 from lockstep.protocol.releases import ONE_OFF_VARIABLE
 
 LOOPBACK = "127.0.0.1"
@@ -88,6 +88,7 @@ class LocalCluster:
         self._ledger = ledger
         self._ports = ports
         self._variables = {WRITTEN_VARIABLE: str(written.absolute()) if written else ""}
+        self._variables[SHELF_VARIABLE] = str(self.folders.with_name("packs")) if written else ""
         self._variables[ONE_OFF_VARIABLE] = "1" if is_one_off else ""
         self._held = contextlib.ExitStack()
 
@@ -122,7 +123,7 @@ class LocalCluster:
         return self._supervisor.pids()
 
     def _remove_working_folders(self) -> None:
-        """Those of ranks that a stop has killed. They hold copies of what is in `written/`."""
+        """Those of ranks that a stop has killed."""
         remove_unheld(self.folders.glob(f"*/runs/*/bundles/*/{WORKING_PREFIX}*"))
 
     def _control_services(self, held: contextlib.ExitStack) -> list[Service]:

@@ -19,6 +19,7 @@ from lockstep.worker.gang import baton
 from lockstep.worker.gang.files import descriptors
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 from lockstep.worker.gang.files.timers import Setting
+from lockstep.worker.gang.files.writes import RESTARTS
 
 # As in `calls.c` and `lockstep.h`.
 _HEADER, _REQUEST, _ANSWER = struct.Struct("112s8s2q15q"), struct.Struct("4q"), struct.Struct("q")
@@ -103,7 +104,7 @@ class _Exchange:
 
     def __init__(self, rank: Rank) -> None:
         self.fd = syscalls.shared_memory("lockstep-arrays", 0)
-        self.folder = rank.scratch / f"files-{rank.number}"
+        self.folder = rank.scratch / f"{RESTARTS}{rank.number}"
         self.folder.mkdir()
         self._restored = rank.restored
         self._mapped: mmap.mmap | bytes = b""

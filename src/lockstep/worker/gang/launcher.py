@@ -3,6 +3,7 @@
 To its agent it is one worker, and each turn is one wide task.
 """
 
+import contextlib
 import functools
 import itertools
 import os
@@ -11,7 +12,7 @@ import signal
 import socket
 import time
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -24,16 +25,17 @@ from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
-from lockstep.protocol.gang import Launch, RankReport, unfinished_in
+from lockstep.protocol.gang import LACKS_FILES, Launch, RankReport, unfinished_in
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton, lasting, proc
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.files import audit, luggage, markers, mending
-from lockstep.worker.gang.files.history import notes_of
+from lockstep.worker.gang.files.earlier_releases import notes_of
 from lockstep.worker.gang.files.printed import Printed
+from lockstep.worker.gang.files.stand_ins import Lacking
 from lockstep.worker.gang.files.streams import Streams
-from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
+from lockstep.worker.gang.files.working_folder import WorkingFolder, written_folder
 from lockstep.worker.gang.forking import death_of, fork_asleep, has_ended
 from lockstep.worker.gang.links.door import Door, Doorway
 from lockstep.worker.gang.messages import (
@@ -41,6 +43,7 @@ from lockstep.worker.gang.messages import (
     Exited,
     FromRank,
     Leaving,
+    MarksFiles,
     NeedsPmix,
     Relaunch,
     receive,
@@ -73,6 +76,7 @@ class Agent(NamedTuple):
     calls: socket.socket  # Connections for the ranks come over it.
     bundle: Path
     gates: Gates | None = None
+    keeps_files: bool = False
 
 
 class _Failed(Exception):
@@ -96,7 +100,7 @@ class Launcher:
         """
         assert first.launch is not None
         if not first.launch.is_trial:
-            home = notes_of(kept) if (kept := kept_folder()) else None
+            home = notes_of(written) if (written := written_folder()) else None
             markers.require_none(unfinished_in(first.launch.states), home)
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
         self._tell = agent.tell if agent else lambda news: None
@@ -105,8 +109,7 @@ class Launcher:
         self._ranks, self._count = _ranks_of(first.launch)
         self._may_last = self._has_lasted = False
         self._deadline: lasting.Deadline | None = None  # While the ranks leave a void step.
-        self._may_replay = self._is_steady = self._is_independent = self._keeps_files = False
-        self._fence = fence
+        self._may_replay = self._is_steady = self._is_independent = False
         self._is_linked = True  # Until the ranks say otherwise.
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
@@ -123,9 +126,9 @@ class Launcher:
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
         if agent:
-            spare = self._scratch.path / f"working-{first.launch.node}"
             opened = {f.fd: Path(os.fsdecode(f.path)) for f in self._streams.inherited if f.fd > 2}
-            self._working = WorkingFolder(agent.bundle, first.launcher, first.launch, spare, opened)
+            start = first.launcher, first.launch, fence, self._scratch.path
+            self._working = WorkingFolder(agent.bundle, *start, opened, agent.keeps_files)
             self._audit = audit.Audit(self._scratch.path, (), self._working.name_of, self._serve)
         else:  # The user's own process may have any file open.
             self._audit = audit.Audit(
@@ -139,7 +142,7 @@ class Launcher:
             if turn.launch and self._children:
                 self._relaunch(turn, turn.launch)
             elif turn.launch and self._working:
-                luggage.unpack(self._working, self._attach, turn.launch, self._fence)
+                luggage.unpack(self._working, self._attach, turn.launch)
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             if turn.launch and self._agent and not self._wiring.is_on_one_host:
@@ -154,14 +157,12 @@ class Launcher:
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
             await_sleep(self._pids())
-            try:
-                self._check_files(reports)
-            finally:
-                if self._working:
-                    self._working.is_carried = self._keeps_files and not kept_folder()
-                    self._working.keep(self._pids(), turn)
-            if self._working and self._working.is_carried and not self._launch.is_trial:
-                luggage.pack(self._working, self._attach, self._launch, turn, reports)
+            self._check_files(reports)
+            if self._working:
+                with _failing_for_files():
+                    self._working.look()
+                if not self._launch.is_trial:
+                    luggage.pack(self._working, self._attach, turn, reports)
         except _Failed as failure:
             if self._deadline:
                 raise lasting.Dismissed from None
@@ -171,10 +172,8 @@ class Launcher:
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             syscalls.signal_trees(self._pids(), signal.SIGSTOP)
             if self._working:
-                self._working.salvage(turn)
+                reply.error += self._working.salvage()
             return reply
-        except Clash as error:  # The other node may be a late one, of an earlier launch.
-            return work.Raised(str(error), tries=2)
         except ProgramError as error:
             return work.Raised(str(error))
         finally:
@@ -219,7 +218,6 @@ class Launcher:
 
     def _relaunch(self, turn: work.Turn, launch: Launch) -> None:
         """Takes the ranks out of `main`, and gives them what they need to call it again."""
-        assert self._working
         self._batons.void()
         self._send_all(work.Abandon())
         self.seating.wake(may_queue=False)
@@ -230,7 +228,6 @@ class Launcher:
         self._launch, (self._ranks, self._count), self._has_lasted = launch, _ranks_of(launch), True
         self.departures = Departures(self._tell)
         self._wiring.begin_again(turn.launcher, launch)
-        self._working.begin_again(turn.launcher, launch)
         for child, rank in zip(self._children, self._ranks, strict=True):
             child.rank, child.is_closing = rank, False
         (file := self._scratch.path / "launch").write_bytes(msgspec.msgpack.encode(launch))
@@ -322,7 +319,7 @@ class Launcher:
             self._streams.adopt()
             program = self._program()
             if self._working:
-                self._working.enter()
+                self._working.enter(self._ranks[seat])
                 self._streams.print_instead(self._working.printed)
             process = RankProcess(
                 link,
@@ -334,6 +331,7 @@ class Launcher:
                 self._streams,
                 doorway,
             )
+            process.notes_folder = self._working.notes if self._working else None
             process.run(program, variables)
         except BaseException:
             os.write(2, traceback.format_exc().encode(errors="replace"))
@@ -345,7 +343,12 @@ class Launcher:
         look_at = whole_at + _WATCH_EVERY_S
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, bool(turn.launch))
         while not all(child.report for child in self._children):
-            self._serve()
+            try:
+                self._serve()
+            finally:  # A stand-in may be the cause of a rank's failure.
+                if self._working:
+                    with _failing_for_files():
+                        self._working.glance()
             self.seating.seat_joiners()
             if not self._wiring.connection_error():
                 whole_at = time.monotonic()
@@ -451,6 +454,12 @@ class Launcher:
         if isinstance(message, NeedsPmix):
             child.link.send(self._wiring.pmix(message.library, self._folder).connect(child.rank))
             return
+        if isinstance(message, MarksFiles):
+            if self._working:
+                with _failing_for_files():
+                    self._working.look(marks=True)
+            child.link.send({})
+            return
         if isinstance(message, Closing):
             child.is_closing = True
             return
@@ -470,7 +479,7 @@ class Launcher:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.parked, self._may_replay = message, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
-        self._is_linked, self._keeps_files = message.is_linked, message.keeps_files
+        self._is_linked = message.is_linked
         self.seating.on_report(child, message.report)
 
     def _on_abort(self, rank: int, code: int) -> NoReturn:
@@ -486,6 +495,16 @@ class Launcher:
     def _fail_with(self, child: Child, end: work.Raised) -> NoReturn:
         end.error += self._scratch.shortage() + child.errors.last_words()
         raise _Failed(end, slice(seat := self._children.index(child), seat + 1))
+
+
+@contextlib.contextmanager
+def _failing_for_files() -> Iterator[None]:
+    try:
+        yield
+    except Lacking as lack:
+        raise _Failed(work.Raised(str(lack), tries=LACKS_FILES)) from None
+    except OSError as error:
+        raise _Failed(work.Raised(str(error), tries=work.CRASHES_MAX)) from None
 
 
 def _ranks_of(launch: Launch) -> tuple[list[int], int]:

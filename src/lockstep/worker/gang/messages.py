@@ -41,7 +41,6 @@ class Parked(Struct, tag=True, array_like=True):
     may_replay: bool
     is_steady: bool
     is_independent: bool
-    keeps_files: bool
     is_linked: bool  # To other ranks, by MPI or by `connect`.
     program: int  # The process that makes its calls.
     has_children: bool
@@ -72,8 +71,12 @@ class NeedsPmix(Struct, tag=True, array_like=True):
     library: str
 
 
+class MarksFiles(Struct, tag=True, array_like=True):
+    """For `Rank.mark_files`. It is answered with an empty dict."""
+
+
 ToRank = Begin | Relaunch | work.Abandon | dict[str, str]
-FromRank = Parked | Closing | Leaving | Exited | NeedsPmix | work.Raised
+FromRank = Parked | Closing | Leaving | Exited | NeedsPmix | MarksFiles | work.Raised
 
 
 def receive(link: socket.socket, codec: Codec[T]) -> T:

@@ -36,11 +36,9 @@ from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe, proc
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
-from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.jobs import Threads, idle_workers
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.timers import Setting, Timers, read_own
-from lockstep.worker.gang.files.working_folder import kept_folder
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Directory, Mesh
 from lockstep.worker.gang.messages import (
@@ -49,6 +47,7 @@ from lockstep.worker.gang.messages import (
     Exited,
     FromRank,
     Leaving,
+    MarksFiles,
     NeedsPmix,
     Parked,
     Relaunch,
@@ -112,7 +111,6 @@ class RankProcess(Rank):
         self.scratch, self._doorway = scratch, doorway
         if any(part.startswith(WORKING_PREFIX) for part in Path.cwd().parts):
             self.working_folder = Path.cwd()
-            self.notes_folder = notes_of(kept) / "ranks" if (kept := kept_folder()) else None
         self._directory: Directory | None = None
         self._child = 0  # A process that runs in this one's place.
         self._child_uses_mpi = self._has_executed = False
@@ -125,7 +123,7 @@ class RankProcess(Rank):
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
-        self._is_independent = self._keeps_files = False
+        self._is_independent = False
         self._mesh: Mesh | None = None
         self._probe: Callable[[int], Any] | None = None
         self._enter(attach, launch)
@@ -157,7 +155,7 @@ class RankProcess(Rank):
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._probe, self._is_steady = gang.probe, gang.steady
-        self._is_independent, self._keeps_files = bool(gang.independent), bool(gang.keeps_files)
+        self._is_independent = bool(gang.independent)
         self._is_elastic = bool(gang.ranks_max)
         self._directory = None if gang.mpi else Directory(int(wiring["PMI_FD"]))
 
@@ -308,6 +306,13 @@ class RankProcess(Rank):
         for each in filter(None, (path, shutil.which(path))):
             self._kept_open.add(os.fsencode(os.path.realpath(each)))
 
+    def mark_files(self) -> None:
+        if self._step is None:
+            raise ProgramError("mark_files() must be called within a step")
+        self._streams.flush()
+        self._launcher.send(MarksFiles())
+        receive(self._launcher.socket, self._launcher.codec)
+
     def _settle(self, program: int, read_timer: Callable[[int], Setting]) -> None:
         with self._timers.checked(program, read_timer):
             self._threads.wait(program, self._kept_open)
@@ -348,13 +353,7 @@ class RankProcess(Rank):
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         is_linked = uses_mpi or self._mesh is not None
-        kind = (
-            self._may_replay,
-            self._is_steady,
-            self._is_independent,
-            self._keeps_files,
-            is_linked,
-        )
+        kind = self._may_replay, self._is_steady, self._is_independent, is_linked
         family = (self._child or os.getpid(), orphans.has_children())
         files = (self._open_files + self._child_files, [*self._kept_open])
         parked = Parked(report, uses_mpi, *kind, *family, *files)

@@ -26,9 +26,10 @@ class Service:
         program: Callable[[], Program],
         folder: Path,
         gates: Gates | None,
+        keeps_files: bool,
     ) -> None:
         """`folder` has the unpacked bundle."""
-        self._folder, self._gates = folder, gates
+        self._folder, self._gates, self._keeps_files = folder, gates, keeps_files
         self._link = link
         self._memory = memory
         self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
@@ -65,7 +66,7 @@ class Service:
                     self._launcher = None
                     old.close(has_core=True)
             if self._launcher is None:
-                agent = Agent(self._tell, self._calls, self._folder, self._gates)
+                agent = Agent(self._tell, self._calls, self._folder, self._gates, self._keeps_files)
                 self._launcher = Launcher(self._program, attach, turn, self._fence, agent)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._hear)
             return self._launcher.turn(turn)

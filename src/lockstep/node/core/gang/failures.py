@@ -4,6 +4,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from lockstep.protocol.control import Broken, Fatal, Mishap
+from lockstep.protocol.gang import LACKS_FILES
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import BREAKS_MAX, CRASHES_MAX
 
@@ -36,6 +37,8 @@ class Failures:
         head, step, tries = (record.id, record.generation), failure.step, failure.tries
         what = f"{failure.error.splitlines()[0]:.200}"
         cause = f"lost its gang in step {step}: {what}"
+        if tries == LACKS_FILES:
+            return None, Broken(*head, cause=f"starts its gang again: {what}", is_outside=True)
         if tries == BREAKS_MAX:
             mishap = Mishap(*head, _BREAK_S, False, "the connections of its ranks keep breaking")
             return mishap, Broken(*head, cause=cause, is_outside=True)

@@ -34,6 +34,7 @@ from lockstep.protocol.gang import (
     is_final,
     joined,
     with_earlier_state,
+    with_unchanged_files,
 )
 from lockstep.protocol.graph import Packed
 from lockstep.protocol.peer import Fence
@@ -360,6 +361,7 @@ class Gang:
             mean_s = sum(each.cpu_s - each.waited_s for each in reports) / len(pieces)
             reports = [RankReport(cpu_s=mean_s)] * len(pieces)
         for (partition, piece), report in zip(pieces.items(), reports, strict=True):
+            piece = with_unchanged_files(piece, before[partition])
             if not order.wants_state:
                 piece = with_earlier_state(piece, report.digest, step, before[partition])
             work_s = max(0.0, report.cpu_s - report.waited_s)

@@ -53,7 +53,7 @@ def checked_in(report: RankReport) -> Piece:
 
 
 def _is_compared(name: str) -> bool:
-    return name.startswith(STATE) and name != FOLDER
+    return name.startswith(STATE) and not name.startswith(FOLDER)
 
 
 def have_same_state(one: Piece, other: Piece) -> bool:

@@ -74,7 +74,7 @@ class Stint:
             owners = b"".join(pack_indices([at]) * n for at, n in enumerate(self.sizing.counts))
         start = (order.step, self.replay.states, partitions)
         launch = Launch(owners, hosts, self._node, *start, ports, order.is_trial, is_lasting)
-        launch.first_new, launch.generation = self.step, record.generation
+        launch.first_new = self.step
         return launch
 
     def on_turned(self, order: Order, reply: Turned, pieces: Pieces) -> None:

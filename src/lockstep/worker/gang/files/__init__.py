@@ -1,5 +1,7 @@
-"""What ranks write and print.
+"""What ranks write and print. In reading order:
 
-In reading order: jobs, timers, streams, descriptors, audit, compressed, mending, working_folder,
-history, lengths, carried, luggage.
+That a step's bytes are in its files   jobs, timers, streams, descriptors, audit, compressed,
+                                       closed_look, mending, writes
+The working folder                     working_folder, tree, building, stand_ins, versions,
+                                       watch, carried, holding, luggage, earlier_releases
 """

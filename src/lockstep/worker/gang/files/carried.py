@@ -1,182 +1,263 @@
-"""Where no output folder is at hand, the ranks' files travel in their pieces.
+"""Makes the working folder part of each step: new entries and packs, and changes to publish.
 
-Each node saves the files that its ranks have written, and what a step has changed in them. The
-analysis publishes those changes. Later ranks get the files of all nodes, wherever they run.
-See journal/working-folders-on-a-cluster.md.
+A file lies in the piece of the rank that wrote it, so it moves with that rank.
+See journal/the-folder-is-part-of-the-step.md.
 """
 
-import io
-import os
 import stat
-import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from pathlib import Path
+from collections.abc import Callable, Iterator
 
-import msgspec
+from msgspec import structs
 
-from lockstep.errors import ProgramError
-from lockstep.protocol.file_changes import Change, Changes, Claim, Files, SavedFile, between
-from lockstep.worker.gang.files.lengths import has_grown_from
+from lockstep.protocol.file_changes import Change, Changes, Claim, with_suffix
+from lockstep.protocol.saved_folder import CHUNK_BYTES, DIGEST_BYTES, Entry, Kind, Life, Maker
+from lockstep.worker.gang.files.building import Saved, entries_for_later_ranks
+from lockstep.worker.gang.files.holding import Holding
+from lockstep.worker.gang.files.tree import OUTSIDE, Tree
+from lockstep.worker.gang.files.versions import ABSENT, Stamp, Version
+from lockstep.worker.gang.files.watch import INPUT, Lacks, Watch
+from lockstep.worker.gang.files.writes import Writes
 
-WRITTEN_BYTES_MAX = 256 << 20
-"""Of the files that one node's ranks have changed. Each step reads them all, and saves them."""
-
-Reshaping = dict[str, str | None]
-"""As a `Shape`, with None for what has gone."""
-
-_ROUND_BYTES = 32 << 20  # Of one fence, from all nodes together.
-_PART = struct.Struct("<I?Q")  # The node, whether more follows, and the length.
-_GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
-
-
-_GONE = SavedFile(None)
-_OF_SHAPE = b"\0"
-"""Before the name of a link or a folder in a state. It is also the data of one that has gone."""
+_UNPUBLISHED = (OUTSIDE, b".lockstep/")
 
 
 class CarriedFolder:
-    def __init__(self, path: Path, advice: str) -> None:
-        self._path, self._advice = path, advice
-        self._earlier: Files = {}  # What all earlier ranks have left.
-        self._published: Files = {}  # The same, with the changes that were saved since.
-        self._own: Files = {}  # This node's pieces have them.
-        self._claims: dict[bytes, Claim] = {}
-        self._cleared: set[bytes] = set()  # Of the earlier ones: removed before any step.
-        self._shape: Files = {}  # Links and folders. A `mode` marks those that a start has made.
-        self._since: int | None = None
-
-    def restore(
+    def __init__(
         self,
-        states: list[bytes],
-        node: int,
-        nodes: int,
-        fence: Callable[[bytes], bytes],
-        give: Callable[[Reshaping], None],
+        tree: Tree,
+        watch: Watch,
+        saved: Saved,
+        holdings: dict[int, Holding],
+        writes: Writes,
+        partition_of: Callable[[int], int],
+        since: int,
     ) -> None:
-        """From the `state` that this node's pieces have, and those of all other nodes."""
-        own = _merged(states)
-        shared = _share(msgspec.msgpack.encode(own), node, nodes, fence)
-        found = {n: f for n, f in _merged(shared).items() if f.data is not None}
-        self._shape = {n: f for n, f in found.items() if n.startswith(_OF_SHAPE)}
-        self._earlier = {n: f for n, f in found.items() if n not in self._shape}
-        give(self.shape(is_starting=True))
-        self._published = dict(self._earlier)
-        self._own = {name: each for name, each in own.items() if self._earlier.get(name) == each}
-        for name, each in self._earlier.items():
-            (path := self._path / os.fsdecode(name)).parent.mkdir(parents=True, exist_ok=True)
-            path.unlink(missing_ok=True)  # Not through a link to one of the program's files.
-            path.write_bytes(each.data or b"")
-            path.chmod(each.mode)
-            os.utime(path, ns=(each.changed_ns, each.changed_ns))
+        """`partition_of` is for this node's ranks, whose first new step is `since`."""
+        self._tree, self._watch, self.holdings, self._writes = tree, watch, holdings, writes
+        self._partition_of, self._since = partition_of, since
+        self._earlier = {*saved.entries, *tree.inputs}  # Their removal must be saved.
+        self._holders: dict[bytes, int] = {}  # Of the names that this node's pieces have.
+        self._due: dict[bytes, int] = {}  # Those of the unpublished names that it must publish.
+        self._writers: dict[bytes, int] = {}  # The partitions for the names that this step adds.
+        self._shared: set[bytes] = set()
+        self._claims = {partition: dict[bytes, Claim]() for partition in holdings}
+        self._cleared: set[bytes] = set()  # The start has removed them, or begun them afresh.
+        self._marked: dict[bytes, Version] | None = None
+        for partition, holding in holdings.items():
+            self._take_over(partition, holding, saved)
+        for name in self._due:
+            watch.doubt(name)
 
-    def shape(self, is_starting: bool) -> Reshaping:
-        """A start may make again what an earlier one has made, so it does not find that."""
+    def look(self, is_starting: bool = False) -> None:
+        """While the ranks sleep."""
+        watch = self._watch
+        makers = {name: version.entry.maker for name, version in watch.changed.items()}
+        differing = watch.look(self._lacks_for)
+        if is_starting:
+            self._end_start(differing)
+            return
+        for name in differing:
+            maker = makers.get(name, watch.saved.get(name, ABSENT).entry.maker)
+            if maker and watch.now(name).entry.kind is not Kind.FILE:
+                watch.note_maker(name, Maker.BOTH)
+
+    def mark(self) -> None:
+        """Later ranks get the files as they were at the last look, whatever the step still does."""
+        self._marked = dict(self._watch.changed)
+
+    def links_of_starts(self) -> list[bytes]:
+        """Those that a start finds, since steps have replaced them."""
+        entries = ((name, version.entry) for name, version in self._watch.saved.items())
+        return [n for n, each in entries if each.kind is Kind.LINK and each.maker is Maker.BOTH]
+
+    def unsaved(self) -> Iterator[tuple[bytes, bool]]:
+        """The files with bytes that no step has saved, each with whether its name is new."""
+        for name, version in self._watch.changed.items():
+            saved = self._watch.saved.get(name, ABSENT)
+            if version.entry.nbytes and version.entry.digest != saved.entry.digest:
+                yield name, saved is INPUT or not saved.entry.kind
+
+    def touched(self) -> list[bytes]:
+        """The files that may have changed since the last step, without a `look`."""
+        watch, found = self._watch, self._tree.scan()
+        names = {name for name, _ in (*(found.items() - watch.stamps.items()), *self.unsaved())}
+        files = (name for name in names & found.keys() if stat.S_ISREG(found[name].mode))
+        return sorted(n for n in files if not (_is_hidden(n) or watch.is_stand_in(found[n])))
+
+    def has_files(self) -> bool:
+        """Whether these ranks or earlier ones on this node have written any."""
+        changed = self._watch.changed.values()
+        return bool(self._holders) or any(each is not INPUT for each in changed)
+
+    def end_step(self, step: int) -> dict[int, Changes]:
+        """After a `look`. It brings the holdings up to date, and returns what each publishes."""
+        watch, found = self._watch, defaultdict[int, list[tuple[Change, list[bytes]]]](list)
+        for holding in self.holdings.values():
+            holding.has_changed |= bool(holding.index.marked)
+            holding.index.marked = {}
+        contents = {version.entry.digest for version in watch.changed.values()}
+        for name in sorted(watch.changed):
+            found[self._holder_of(name)] += self._save(name, step, contents)
+        claims = {partition: dict(its) for partition, its in self._claims.items()}
+        for name in watch.changed:
+            if claim := (its := self._claims[self._holder_of(name)]).get(name):
+                its[name] = claim._replace(is_new=False)
+            if not watch.saved[name].entry.kind and self._may_forget(name):
+                self._forget(name)
+        for holding in self.holdings.values():
+            if holding.has_changed:
+                holding.settle(step, watch.read_again)
+        watch.changed, watch.chunks, self._writers, self._shared = {}, {}, {}, set()
+        self._due, self._marked = {}, None
         return {
-            os.fsdecode(name[1:]): None if each.data == _OF_SHAPE else os.fsdecode(each.data or b"")
-            for name, each in self._shape.items()
-            if not (is_starting and each.mode)
+            at: Changes(its, [c for c, _ in found[at]], [p for _, data in found[at] for p in data])
+            for at, its in claims.items()
+            if its or found[at]
         }
 
-    def reshape(self, changes: Reshaping, step: int, is_starting: bool) -> None:
-        for name, to in changes.items():
-            key, data = _OF_SHAPE + os.fsencode(name), _OF_SHAPE if to is None else os.fsencode(to)
-            if not is_starting:
-                self._shape[key] = SavedFile(data, step)
-            elif key not in self._shape or self._shape[key].mode:
-                self._shape[key] = SavedFile(data, -1, mode=1)
-
-    def end_start(self, names: Iterable[str]) -> None:
-        """The folder has those files. Ranks that have removed one take this for a new run."""
-        self._cleared = self._earlier.keys() - map(os.fsencode, names)
-
-    def unsaved(self, sizes: dict[str, int]) -> str | None:
-        """A file with bytes that no step has saved. The folder has files of these `sizes`."""
-        changed = (name for name, each in self._changed(sizes, -1).items() if each.data)
-        return next(map(os.fsdecode, changed), None)
-
-    def end_step(self, sizes: dict[str, int], step: int) -> bytes:
-        """Returns the packed `Changes`, or nothing if these ranks have yet to write."""
-        since = self._since = step if self._since is None else self._since
-        changes: list[tuple[Change, bytes]] = []
-        for name, new in self._changed(sizes, since).items():
-            old = self._published.get(name, _GONE)
-            if new.data == old.data and new.mode == old.mode:  # Only its time is another.
-                self._published[name] = new
-                self._own |= {name: new} if name in self._own else {}
+    def _take_over(self, partition: int, holding: Holding, saved: Saved) -> None:
+        """It keeps only the entries that count."""
+        index, had = holding.index, entries_for_later_ranks(holding.index)
+        gone = (name for name in index.marked if name not in saved.entries)
+        self._due |= dict.fromkeys(gone, partition)
+        index.entries, index.marked = {}, {}
+        index.sharing = saved.sharing if partition == min(self.holdings) else index.sharing
+        for name, entry in had.items():
+            if saved.holders[name] != partition:
                 continue
-            earlier = self._earlier.get(name, _GONE).data or b""
-            is_continued = bool(earlier) and _continues(new.data or b"", earlier)
-            is_afresh = not is_continued and (new.data is not None or name in self._cleared)
-            if earlier and is_afresh and name not in self._claims:
-                aside = name + f".before-step-{since}".encode()
-                changes.append(self._claim(aside, _GONE, self._earlier[name], False))
-            changes.append(self._claim(name, old, new, is_continued))
-            self._own[name] = self._published[name] = new
-        if not self._claims:
-            return b""
-        parts = [change for change, _ in changes], [data for _, data in changes]
-        return msgspec.msgpack.encode(Changes(self._claims, *parts))
+            if name in saved.unpublished:
+                self._due[name] = partition
+            if entry.kind or entry.maker or name in self._tree.inputs:
+                index.entries[name] = structs.replace(saved.entries[name], chunks=entry.chunks)
+                self._holders[name] = partition
 
-    def state(self) -> bytes:
-        files = self._own | self._shape
-        return msgspec.msgpack.encode(files) if files else b""
+    def _end_start(self, differing: set[bytes]) -> None:
+        """What it has made again gives way to what steps had made of that."""
+        watch = self._watch
+        for name, saved in watch.saved.items():
+            is_withheld = saved.entry.maker is Maker.START and name not in watch.stamps
+            if is_withheld or (saved.entry.maker is Maker.BOTH and name in differing):
+                self._tree.give(name, saved.entry)
+        for name in differing | watch.look(self._lacks_for):
+            saved, now = watch.saved.get(name, ABSENT), watch.now(name)
+            if now.entry.kind is not Kind.FILE and now.entry.is_like(saved.entry):
+                watch.changed[name] = saved
+            elif now.entry.kind in (Kind.LINK, Kind.FOLDER):
+                watch.note_maker(name, Maker.START)
+            if now.entry.kind is not Kind.FILE or not now.continues:
+                self._cleared.add(name)
 
-    def _claim(
-        self, name: bytes, old: SavedFile, new: SavedFile, builds: bool
-    ) -> tuple[Change, bytes]:
-        change, data = between(name, old.data or b"", new)
-        self._claims[name] = Claim(-1 if new.data is None else change.nbytes, change.digest, builds)
-        return change, data
+    def _holder_of(self, name: bytes) -> int:
+        known = (each[name] for each in (self._holders, self._due, self._writers) if name in each)
+        return next(known, min(self.holdings))
 
-    def _changed(self, sizes: dict[str, int], since: int) -> Files:
-        """It reads every file, since neither a time nor a size shows every write."""
-        there = {os.fsencode(name): nbytes for name, nbytes in sizes.items()}
-        known = {name: len(each.data or b"") for name, each in self._published.items()}
-        ours = {n: size for n, size in there.items() if n in self._claims or size != known.get(n)}
-        if sum(ours.values()) > WRITTEN_BYTES_MAX:
-            raise ProgramError(
-                f"with {os.fsdecode(max(ours, key=ours.__getitem__))}, the ranks of one node have "
-                f"written over {WRITTEN_BYTES_MAX >> 20} MiB to their working folder, which a "
-                f"cluster saves in every step. {self._advice}"
-            )
-        found = {}
-        for name in sorted(there.keys() | self._published.keys()):
-            old, new = self._published.get(name, _GONE), SavedFile(None, since)
-            if name in there:
-                new = _read(self._path / os.fsdecode(name), since)
-            if (new.data, new.mode, new.changed_ns) != (old.data, old.mode, old.changed_ns):
-                found[name] = new
-        return found
+    def _lacks_for(self, name: bytes, stamp: Stamp) -> Lacks | None:
+        if (rank := self._writes.writers.get(stamp.inode)) is not None:
+            self._writers.setdefault(name, self._partition_of(rank))
+        if stamp.inode in self._writes.shared:
+            self._shared.add(name)
+        if name not in self._holders:
+            return None
+        holding = self.holdings[self._holders[name]]
+        return lambda digest: not holding.has(digest)
+
+    def _save(
+        self, name: bytes, step: int, contents: set[bytes]
+    ) -> Iterator[tuple[Change, list[bytes]]]:
+        """`contents` has the digests of all changed files."""
+        watch, holder = self._watch, self._holder_of(name)
+        saved, now = watch.saved.get(name, ABSENT), watch.changed[name]
+        holding, claims = self.holdings[holder], self._claims[holder]
+        is_changed, is_published = not now.entry.is_like(saved.entry), not _is_hidden(name)
+        is_aside = is_changed and name not in claims and self._is_begun_afresh(name, saved, now)
+        is_aside = is_aside and is_published and saved.entry.digest not in contents
+        before = holding.index.entries.get(name)
+        if self._marked is not None:
+            marked = self._marked.get(name, saved)
+            if not marked.entry.is_like(now.entry):
+                is_old = marked.entry.is_like(saved.entry)
+                entry = before if is_old else self._entry(name, saved, marked, step, holding)
+                holding.index.marked[name], holding.has_changed = entry, True
+        if is_changed or now.entry.maker != saved.entry.maker:
+            entry = self._entry(name, saved, now, step, holding)
+            entry = structs.replace(entry, life=Life.NEW) if is_aside else entry
+            holding.index.entries[name], self._holders[name] = entry, holder
+        else:
+            entry = structs.replace(saved.entry, changed_ns=now.entry.changed_ns)
+            entry = structs.replace(entry, is_shared=entry.is_shared or name in self._shared)
+            if before:
+                holding.index.entries[name] = structs.replace(entry, chunks=before.chunks)
+        holding.has_changed |= holding.index.entries.get(name) != before
+        watch.saved[name] = now if now is INPUT else now._replace(entry=entry)
+        if is_aside:
+            aside, old = with_suffix(name, f".before-step-{self._since}"), saved.entry
+            yield Change(aside, old.digest, old.nbytes, _is_executable(old), (), source=name), []
+        is_spent = saved is INPUT and not entry.kind and name not in watch.unpublished
+        if is_published and (is_changed or name in self._due) and not is_spent:
+            if is_changed:
+                claims[name] = self._claim(name, claims.get(name), saved, now)
+            yield self._change(name, ABSENT if now is INPUT else now)
+            watch.unpublished.discard(name)
+
+    def _is_begun_afresh(self, name: bytes, saved: Version, now: Version) -> bool:
+        """By these ranks, where an unbroken run would have added to it."""
+        is_file = now.entry.kind is Kind.FILE
+        if not saved.entry.nbytes or name not in self._earlier or (is_file and now.continues):
+            return False
+        if name in self._cleared or self._tree.is_of_a_log(name):
+            return True
+        life = saved.entry.life
+        return is_file and (life is Life.GROWN or (life is Life.NEW and name in self._watch.open))
+
+    def _entry(
+        self, name: bytes, saved: Version, now: Version, step: int, holding: Holding
+    ) -> Entry:
+        """The holding gets its chunks."""
+        old, new, life = saved.entry, now.entry, Life.NEW
+        for digest in new.digests():
+            if not holding.has(digest):
+                holding.add(digest, self._watch.chunks[digest])
+        if old.kind is new.kind is Kind.FILE:
+            has_grown = 0 < old.nbytes < new.nbytes
+            life = Life(max(old.life, has_grown)) if now.continues else Life.REWRITTEN
+        is_shared = old.is_shared or name in self._shared
+        return structs.replace(new, since=self._since, step=step, life=life, is_shared=is_shared)
+
+    def _claim(self, name: bytes, last: Claim | None, saved: Version, now: Version) -> Claim:
+        had_earlier = saved.entry.nbytes > 0 and name not in self._cleared
+        builds = last.builds_on_earlier if last else had_earlier
+        builds = builds and now.entry.kind is Kind.FILE and now.continues
+        nbytes = now.entry.nbytes if now.entry.kind else -1
+        return Claim(nbytes, now.entry.digest, builds, is_new=last is None)
+
+    def _change(self, name: bytes, now: Version) -> tuple[Change, list[bytes]]:
+        entry, spans, data = now.entry, now.spans, []
+        if entry.kind is not Kind.FILE:
+            return Change(name, b"", 0, False, (), entry.link if entry.kind else None), []
+        if name in self._watch.unpublished:
+            spans = ((0, entry.nbytes),) * (entry.nbytes > 0)
+        for at, nbytes in spans:
+            for number in range(at // CHUNK_BYTES, -(-(at + nbytes) // CHUNK_BYTES)):
+                digest = entry.chunks[number * DIGEST_BYTES : (number + 1) * DIGEST_BYTES]
+                start = at - number * CHUNK_BYTES
+                data.append(self._watch.chunks[digest][max(start, 0) : start + nbytes])
+        return Change(name, entry.digest, entry.nbytes, _is_executable(entry), spans), data
+
+    def _may_forget(self, name: bytes) -> bool:
+        return name not in self._earlier and not self._watch.saved[name].entry.maker
+
+    def _forget(self, name: bytes) -> None:
+        """So that a name that has come and gone costs later steps nothing."""
+        del self._watch.saved[name]
+        if (holder := self._holders.pop(name, None)) is not None:
+            self.holdings[holder].index.entries.pop(name, None)
+            self._claims[holder].pop(name, None)
 
 
-def _read(path: Path, since: int) -> SavedFile:
-    with path.open("rb") as file:
-        found = os.fstat(file.fileno())
-        return SavedFile(file.read(), since, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
+def _is_hidden(name: bytes) -> bool:
+    return (name + b"/").startswith(_UNPUBLISHED)
 
 
-def _merged(states: Iterable[bytes]) -> Files:
-    merged: Files = {}
-    for state in states:
-        for name, each in msgspec.msgpack.decode(state, type=Files).items():
-            merged[name] = max(merged.get(name, each), each, key=SavedFile.rank)
-    return merged
-
-
-def _share(own: bytes, node: int, nodes: int, fence: Callable[[bytes], bytes]) -> list[bytes]:
-    """Every node's bytes, in the order of the nodes."""
-    parts, share, has_more = defaultdict[int, list[bytes]](list), _ROUND_BYTES // nodes, True
-    while has_more:
-        part, own = own[:share], own[share:]
-        total, at, has_more = fence(_PART.pack(node, bool(own), len(part)) + part), 0, False
-        while at < len(total):
-            giver, more, nbytes = _PART.unpack_from(total, at)
-            parts[giver].append(total[at + _PART.size : (at := at + _PART.size + nbytes)])
-            has_more |= more
-    return [b"".join(parts[each]) for each in sorted(parts)]
-
-
-def _continues(new: bytes, old: bytes) -> bool:
-    start = old[:-_GZIP_END_BYTES] if old.startswith(_GZIP) else old
-    return new.startswith(start) or has_grown_from(io.BytesIO(new), io.BytesIO(old))
+def _is_executable(entry: Entry) -> bool:
+    return bool(entry.mode & stat.S_IXUSR)

@@ -27,7 +27,7 @@ import msgspec
 
 from lockstep.errors import ProgramError
 from lockstep.worker.gang.baton import native
-from lockstep.worker.gang.files import compressed, descriptors, holders, noting
+from lockstep.worker.gang.files import closed_look, compressed, descriptors, holders, noting
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 FLUSH_SIGNAL = signal.SIGRTMAX - 3
@@ -152,6 +152,8 @@ class Streams:
                 elif isinstance(each, tarfile.TarFile):
                     if _file_of_tar_stream(each):  # It holds a block back.
                         unended.add(fd)
+                    else:
+                        closed_look.end_tar(each, fd)
                 else:
                     compressed.flush_above(each)
             except ValueError:  # A thread has just closed it.
@@ -290,4 +292,5 @@ def _flushed_hdf5() -> Iterator[tuple[int, Any]]:
         for file in map(h5py.File, h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE)):
             if file.mode != "r" and file.driver == "sec2":
                 file.flush()
+                closed_look.free_hdf5(file.id.get_vfd_handle(), file.userblock_size)
                 yield file.id.get_vfd_handle(), file.id

@@ -73,6 +73,7 @@ static void on_hang_up(int fd, void *caller) {
         static ssize_t(*_Atomic next) parameters;                         \
         if (!next) next = dlsym(RTLD_NEXT, #name);                        \
         ssize_t result = next(fd, __VA_ARGS__);                           \
+        if (result < 0) lockstep_note_failure(fd, NULL);                  \
         if (result < 0) on_error(fd, errno, __builtin_return_address(0)); \
         if (!result) on_hang_up(fd, __builtin_return_address(0));         \
         return result;                                                    \

@@ -1,5 +1,6 @@
 // What the C files need of each other.
 #include <stdint.h>
+#include <stdio.h>
 
 #define TAKES_MODE(flags) ((flags) & O_CREAT || ((flags) & O_TMPFILE) == O_TMPFILE)
 
@@ -36,7 +37,11 @@ int lockstep_flush(void);
 int lockstep_is_flushed(int fd);
 int lockstep_library_may_hold(int fd);
 int lockstep_mend_once(int fd);
-int lockstep_opened(int fd, int flags, void *caller);
+int lockstep_opened(int fd, int folder, const char *path, int flags, void *caller);
+void lockstep_note_writer(int fd, uintmax_t inode);
+void lockstep_note_failure(int fd, const char *name);
+int lockstep_check_stream(FILE *stream);
+void lockstep_check_streams(void);
 int lockstep_is_in_mpi(void *code);
 int lockstep_mpi_is_initialised(void *library);
 void lockstep_mpi_drain(void *library);

@@ -92,7 +92,9 @@ static int flush_fortran(const char *file) {
 // Like fflush(NULL).
 int lockstep_flush(void) {
     flush_fortran(NULL);
-    return lockstep_cpp_flush() ?: fflush(NULL);
+    int result = lockstep_cpp_flush() ?: fflush(NULL);
+    lockstep_check_streams();
+    return result;
 }
 
 static int has_c_stream(int fd) {
@@ -146,12 +148,14 @@ int lockstep_note_opened(int fd, void *caller) {
     if (fd < DESCRIPTORS_MAX) openers[fd].inode = file.st_ino, openers[fd].caller = caller;
     if (fd < DESCRIPTORS_MAX) memset(libraries + fd, 0, sizeof *libraries);
     lockstep_cpp_note_opened(fd);
+    lockstep_note_writer(fd, file.st_ino);
     int is_whole = lockstep_mend_once(fd);
     errno = is_whole ? error : EIO;
     return is_whole;
 }
 
-int lockstep_opened(int fd, int flags, void *caller) {
+int lockstep_opened(int fd, int folder, const char *path, int flags, void *caller) {
+    if (fd < 0) lockstep_note_failure(folder, path);
     if (fd < 0 || !(flags & O_ACCMODE) || lockstep_note_opened(fd, caller)) return fd;
     close(fd);
     return errno = EIO, -1;
@@ -216,28 +220,30 @@ int __snprintf_chk(char *into, size_t room, int level, size_t size, const char *
     WATCH_SNPRINTF(__vsnprintf_chk(into, room, level, size, format, values));
 }
 
-static FILE *opened(FILE *stream, void *caller) {
+static FILE *opened(FILE *stream, const char *path, void *caller) {
+    if (!stream && path) lockstep_note_failure(AT_FDCWD, path);
     if (!stream || !__fwritable(stream) || lockstep_note_opened(fileno(stream), NULL)) return used_by(caller, stream);
     fclose(stream);
     return errno = EIO, NULL;
 }
 
-#define WATCH_FOPEN(name)                                             \
-    FILE *name(const char *path, const char *mode) {                  \
-        NEXT(name);                                                   \
-        return opened(next(path, mode), __builtin_return_address(0)); \
+#define WATCH_FOPEN(name)                                                   \
+    FILE *name(const char *path, const char *mode) {                        \
+        NEXT(name);                                                         \
+        return opened(next(path, mode), path, __builtin_return_address(0)); \
     }
 
-#define WATCH_FREOPEN(name)                                                   \
-    FILE *name(const char *path, const char *mode, FILE *stream) {            \
-        NEXT(name);                                                           \
-        return opened(next(path, mode, stream), __builtin_return_address(0)); \
+#define WATCH_FREOPEN(name)                                                         \
+    FILE *name(const char *path, const char *mode, FILE *stream) {                  \
+        NEXT(name);                                                                 \
+        lockstep_check_stream(stream);                                              \
+        return opened(next(path, mode, stream), path, __builtin_return_address(0)); \
     }
 
-#define WATCH_FORTIFIED_OPEN(name)                                                     \
-    int name(const char *path, int flags) {                                            \
-        NEXT(name);                                                                    \
-        return lockstep_opened(next(path, flags), flags, __builtin_return_address(0)); \
+#define WATCH_FORTIFIED_OPEN(name)                                                                     \
+    int name(const char *path, int flags) {                                                            \
+        NEXT(name);                                                                                    \
+        return lockstep_opened(next(path, flags), AT_FDCWD, path, flags, __builtin_return_address(0)); \
     }
 
 #define WATCH_OPENAT(name)                                                                           \
@@ -247,7 +253,8 @@ static FILE *opened(FILE *stream, void *caller) {
         va_start(more, flags);                                                                       \
         mode_t mode = TAKES_MODE(flags) ? va_arg(more, mode_t) : 0;                                  \
         va_end(more);                                                                                \
-        return lockstep_opened(next(folder, path, flags, mode), flags, __builtin_return_address(0)); \
+        int fd = next(folder, path, flags, mode);                                                    \
+        return lockstep_opened(fd, folder, path, flags, __builtin_return_address(0));                \
     }
 
 // `open` itself is in shared_memory.c.

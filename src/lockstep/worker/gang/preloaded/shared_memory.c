@@ -90,7 +90,7 @@ static const char *moved(char *room, const char *path) {
         mode_t mode = TAKES_MODE(flags) ? va_arg(more, mode_t) : 0;                       \
         va_end(more);                                                                     \
         int fd = next(moved(room, path), flags, mode);                                    \
-        return lockstep_opened(fd, flags, __builtin_return_address(0));                   \
+        return lockstep_opened(fd, AT_FDCWD, path, flags, __builtin_return_address(0));   \
     }
 
 #define MOVE_MKSTEMP(name)                                                                \

@@ -1,0 +1,126 @@
+"""How to make each file of written/ from the changes that a folder's results have."""
+
+import json
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path, PurePath
+from typing import NamedTuple
+
+import xxhash
+
+from lockstep.output import folder
+from lockstep.protocol import file_changes
+from lockstep.protocol.file_changes import Change
+
+_READ_BYTES = 1 << 20
+
+
+class _Part(NamedTuple):
+    change: Change
+    file: Path  # It has the change's bytes, from that offset on.
+    offset: int
+
+    def spans(self) -> Iterator[tuple[int, bytes]]:
+        with self.file.open("rb") as source:
+            source.seek(self.offset)
+            for start, nbytes in self.change.spans:
+                for at in range(start, start + nbytes, _READ_BYTES):
+                    yield at, source.read(min(_READ_BYTES, start + nbytes - at))
+
+
+class Recipe(NamedTuple):
+    base: str | None  # The name whose earlier bytes it needs, if any.
+    parts: list[_Part]
+
+    @property
+    def change(self) -> Change:
+        return self.parts[-1].change
+
+    @property
+    def may_be_whole(self) -> bool:
+        return sum(part.change.given_bytes for part in self.parts) >= self.change.nbytes
+
+    def fits(self, path: Path) -> bool:
+        if path.stat().st_size != self.change.nbytes:
+            return False
+        state = xxhash.xxh3_128()
+        with path.open("rb", buffering=0) as file:
+            while data := file.read(_READ_BYTES):
+                state.update(data)
+        return state.digest() == self.change.digest
+
+    def make(self, draft: Path, base: Path | None) -> bool:
+        """Returns whether it has come out right."""
+        draft.unlink(missing_ok=True)
+        if base:
+            shutil.copyfile(base, draft)
+        with draft.open("rb+" if base else "wb") as file:
+            for part in self.parts:
+                file.truncate(part.change.nbytes)
+                for at, data in part.spans():
+                    file.seek(at)
+                    file.write(data)
+        return self.fits(draft)
+
+    def add_to(self, path: Path) -> bool:
+        """In place, so that a growing file is not copied. If that fails, it stays as it was."""
+        sizes = [had := path.stat().st_size, *(part.change.nbytes for part in self.parts)]
+        spans = (span for part in self.parts for span in part.change.spans)
+        overwritten = [(at, min(nbytes, had - at)) for at, nbytes in spans if at < had]
+        if sizes != sorted(sizes) or 2 * sum(nbytes for _, nbytes in overwritten) > had:
+            return False
+        with path.open("rb+") as file:
+            olds = [(at, os.pread(file.fileno(), nbytes, at)) for at, nbytes in overwritten]
+            for at, data in (span for part in self.parts for span in part.spans()):
+                file.seek(at)
+                file.write(data)
+            file.flush()
+            if self.fits(path):
+                return True
+            file.truncate(had)
+            for at, data in olds:
+                file.seek(at)
+                file.write(data)
+        return False
+
+
+def read(out: Path, after: int) -> tuple[dict[str, Recipe], bool]:
+    """By name, from the steps after that one. It also says whether all their files were there."""
+    recipes, is_complete = dict[str, Recipe](), True
+    for path in _files_of_changes(out, after):
+        try:
+            with path.open("rb") as file:
+                changes = [*file_changes.read(file)]
+        except (FileNotFoundError, ValueError):
+            is_complete = False
+            continue
+        for change, offset in changes:
+            name, source = _name(change.name), _name(change.source)
+            if name is None or (source and name in recipes):  # Several nodes may set one aside.
+                continue
+            if change.is_whole:
+                recipes[name] = Recipe(None, [])
+            elif source:
+                base, parts = recipes.get(source) or Recipe(source, [])
+                recipes[name] = Recipe(base, [*parts])
+            recipes.setdefault(name, Recipe(name, [])).parts.append(_Part(change, path, offset))
+    return recipes, is_complete
+
+
+def _name(given: bytes) -> str | None:
+    """Unless it leads out of the folder."""
+    path = PurePath(os.fsdecode(given))
+    return None if path.is_absolute() or ".." in path.parts or not path.parts else str(path)
+
+
+def _files_of_changes(out: Path, after: int) -> list[Path]:
+    found = []
+    for line, _ in folder.lines_backwards(out / folder.RESULTS):
+        if (step := folder.step_of(line)) is not None and step <= after:
+            break
+        if step is not None and file_changes.VALUE.encode() in line:
+            name = str(json.loads(line).get(file_changes.VALUE))
+            if folder.FILE_NAME.fullmatch(name) and name.endswith(file_changes.SUFFIX):
+                found.append(out / name)
+    return found[::-1]

@@ -1,0 +1,147 @@
+"""Finds what a working folder has, and which bytes of a file differ from its saved version."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import stat
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import xxhash
+
+from lockstep.protocol.file_changes import Spans
+from lockstep.protocol.gang import WORKING_PREFIX
+from lockstep.protocol.saved_folder import CHUNK_BYTES, GONE, Entry, Kind, digest_of
+
+_PAGE_BYTES, _PAGE_DIGEST_BYTES = 4096, 8
+_HEAD_BYTES, _END_BYTES = 128, 1024
+_GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
+_SKIPPED = (WORKING_PREFIX.encode(), b"__pycache__")
+
+
+class Stamp(NamedTuple):
+    """No program can change a file and keep its stamp, unless it has that file open already."""
+
+    mode: int
+    inode: int
+    names: int
+    nbytes: int
+    changed_ns: int
+    touched_ns: int
+
+    @classmethod
+    def of(cls, found: os.stat_result) -> "Stamp":
+        sizes = found.st_mode, found.st_ino, found.st_nlink, found.st_size
+        return cls(*sizes, found.st_mtime_ns, found.st_ctime_ns)
+
+
+class Sample(NamedTuple):
+    """Bytes that stay in place when a file grows, although its format changes others."""
+
+    at: int
+    nbytes: int
+    digest: bytes
+
+
+class Version(NamedTuple):
+    entry: Entry = GONE
+    pages: tuple[bytes, ...] = ()  # For each chunk: the digests of its pages, joined.
+    sample: Sample | None = None
+    spans: Spans = ()  # Where it differs from the version with which it was compared.
+    continues: bool = True  # It has added to that, or changed a part, and not begun afresh.
+
+
+ABSENT = Version()
+
+
+def scan(folder: bytes, prefix: bytes = b"") -> Iterator[tuple[bytes, Stamp]]:
+    """Files, links and folders, by their paths within it."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):  # A monitor may be at work.
+        for each in [*os.scandir(folder)]:
+            with contextlib.suppress(FileNotFoundError):
+                stamp = Stamp.of(each.stat(follow_symlinks=False))
+                if stat.S_ISREG(stamp.mode) or stat.S_ISLNK(stamp.mode):
+                    yield prefix + each.name, stamp
+                elif stat.S_ISDIR(stamp.mode) and not each.name.startswith(_SKIPPED):
+                    yield prefix + each.name, stamp
+                    yield from scan(each.path, prefix + each.name + b"/")
+
+
+def has_writer(fd: int) -> bool:
+    """Whether some process has the file open for writing, or mapped so. True if that is unknown."""
+    try:
+        fcntl.fcntl(fd, fcntl.F_SETSIG, signal.SIGURG)  # For a writer that comes just now.
+        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError:
+        return True
+    return False
+
+
+def read(
+    fd: int, old: Version = ABSENT, take: Callable[[bytes, bytes, bool], object] | None = None
+) -> Version:
+    """`take` gets each chunk's digest and bytes, and whether `old` has others there."""
+    found, whole, olds = os.fstat(fd), xxhash.xxh3_128(), [*old.entry.digests()][: len(old.pages)]
+    digests, pages, spans, nbytes = list[bytes](), list[bytes](), list[tuple[int, int]](), 0
+    while chunk := os.pread(fd, min(CHUNK_BYTES, found.st_size - nbytes), nbytes):
+        whole.update(chunk)
+        digests.append(digest := digest_of(chunk))
+        is_known = (at := len(pages)) < len(olds)
+        if is_same := is_known and olds[at] == digest:
+            pages.append(old.pages[at])
+        else:
+            pages.append(_page_digests(chunk))
+            had = min(CHUNK_BYTES, old.entry.nbytes - nbytes) if is_known else 0
+            for start, length in _differences(chunk, pages[at], old.pages[at] if had else b"", had):
+                joins = bool(spans) and sum(spans[-1]) == nbytes + start
+                first = spans.pop()[0] if joins else nbytes + start
+                spans.append((first, nbytes + start + length - first))
+        if take:
+            take(digest, chunk, not is_same)
+        nbytes += len(chunk)
+        if len(chunk) < CHUNK_BYTES:
+            break
+    facts = whole.digest(), nbytes, stat.S_IMODE(found.st_mode), found.st_mtime_ns
+    entry = Entry(Kind.FILE, *facts, b"".join(digests))
+    continues = _continues(fd, nbytes, nbytes - sum(length for _, length in spans), old)
+    return Version(entry, (*pages,), _sample_of(fd, nbytes), (*spans,), continues)
+
+
+def _page_digests(chunk: bytes) -> bytes:
+    view, starts = memoryview(chunk), range(0, len(chunk), _PAGE_BYTES)
+    return b"".join([xxhash.xxh3_64_digest(view[at : at + _PAGE_BYTES]) for at in starts])
+
+
+def _differences(chunk: bytes, pages: bytes, olds: bytes, had: int) -> Iterator[tuple[int, int]]:
+    """Whole pages of what both versions have, and then the rest. The old `had` so many bytes."""
+    common = min(had, len(chunk))
+    for number, at in enumerate(range(0, common, _PAGE_BYTES)):
+        place = slice(number * _PAGE_DIGEST_BYTES, (number + 1) * _PAGE_DIGEST_BYTES)
+        is_last = at + _PAGE_BYTES > had
+        if olds[place] != (xxhash.xxh3_64_digest(chunk[at:had]) if is_last else pages[place]):
+            yield at, min(_PAGE_BYTES, common - at)
+    if len(chunk) > common:
+        yield common, len(chunk) - common
+
+
+def _continues(fd: int, nbytes: int, kept_bytes: int, old: Version) -> bool:
+    if nbytes < old.entry.nbytes:
+        return False
+    if 2 * kept_bytes >= old.entry.nbytes:
+        return True
+    sample = old.sample
+    return bool(sample and digest_of(os.pread(fd, sample.nbytes, sample.at)) == sample.digest)
+
+
+def _sample_of(fd: int, nbytes: int) -> Sample | None:
+    """The end of a binary file, which may count or index its frames anywhere."""
+    head = os.pread(fd, _HEAD_BYTES, 0)
+    if head.startswith(_GZIP):
+        nbytes = max(0, nbytes - _GZIP_END_BYTES)
+    elif b"\0" not in head or nbytes < _END_BYTES:
+        return None
+    end = os.pread(fd, min(nbytes, _END_BYTES), at := max(0, nbytes - _END_BYTES))
+    is_telling = head.startswith(_GZIP) or end != end[:1] * len(end)
+    return Sample(at, len(end), digest_of(end)) if is_telling else None

@@ -1,0 +1,270 @@
+"""Saving a working folder: no failed write counts, and no work is for the past or for others."""
+
+import json
+import os
+import zlib
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.client import access
+from lockstep.output import ranks_files
+from lockstep.protocol.gang import SHELF_VARIABLE
+from lockstep.worker.gang.files import holding, versions
+from tests.cluster import rig
+from tests.gang.folders import contents_of
+from tests.gang.programs import compiled, gang, values
+from tests.gang.test_files_of_ranks import run_locally
+from tests.gang.test_files_of_unsaved_steps import append, start
+
+WRITERS = {
+    "C, closed": "(file := fopen()), libc.fputs(LINE, file), libc.fclose(file)",
+    "C, open": "libc.fputs(LINE, kept := kept or fopen()), libc.fflush(kept)",
+    "shell": "os.system(f'printf {LINE.decode()} >> log')",
+    "program": "os.system(f'''awk 'BEGIN {{ printf \"{LINE.decode()}\" >> \"log\" }}' ''')",
+    "Python": "with suppress(OSError), open('log', 'ab') as file: file.write(LINE)",
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_step_in_which_a_write_failed_is_computed_again(cluster, tmp_path, writer):
+    code = f"""
+    import ctypes, resource
+    from contextlib import suppress
+    LINE = b"x" * 5000
+    def main(rank):
+        libc, kept, none = ctypes.CDLL(None), None, resource.RLIM_INFINITY
+        libc.fopen.restype = ctypes.c_void_p
+        fopen = lambda: ctypes.c_void_p(libc.fopen(b"log", b"a"))
+        for step in rank.steps():
+            if step.number == 2 and not (HERE / "full").exists():
+                (HERE / "full").touch(), resource.setrlimit(resource.RLIMIT_FSIZE, (12_000, none))
+            {WRITERS[writer]}
+            resource.setrlimit(resource.RLIMIT_FSIZE, (none, none))
+            step.save("x", 0)
+    """
+    (run := cluster.submit(gang(tmp_path, code, 1, 4, mpi=False))).fetch(
+        tmp_path / "o", follow=True
+    )
+    assert (tmp_path / "o/written/log").read_bytes() == b"x" * 20_000
+    assert run.status().record.totals.recoveries
+
+
+def test_nor_is_one_saved_whose_restart_file_is_cut(cluster, tmp_path):
+    pytest.importorskip("mpi4py")
+    body = f"""static char state[20000]; long limits[2] = {{9000, -1}};
+    int setrlimit(int, void *); void *signal(int, long);
+    signal(25, 1);
+    if (lockstep_init()) x = fread(state, 1, 20000, fopen(lockstep_file("r"), "r")); else x = 20000;
+    for (int n = 0; !(lockstep_begin_step() & LOCKSTEP_STOP); n++, lockstep_end_step()) {{
+        int is_full = n == 1 && !rank && fopen("{tmp_path}/full", "wx");
+        limits[0] = is_full ? 9000 : -1, setrlimit(1, limits);
+        FILE *file = fopen(lockstep_file("r"), "w");
+        fwrite(state, 1, 20000, file), fclose(file), lockstep_put("x", &x, "f8", 0, 0);
+    }}
+    return MPI_Finalize();"""
+    (run := cluster.submit(compiled(tmp_path, body, steps=2))).wait()
+    run.resume(compiled(tmp_path, body, steps=3))
+    assert values(run) == [[20_000] * 2] * 3
+
+
+LARGE = """
+def main(rank):
+    for step in rank.steps():
+        if not step.number:
+            Path(f"restart.{rank.number}").write_bytes(bytes([rank.number + 1]) * (17 << 20))
+        read = [rank.number, *READ] if rank.first_step else [rank.number]
+        on_disk = sum(each.stat().st_blocks * 512 for each in Path().glob("restart.*")) >> 20
+        step.save("x", [on_disk, *(Path(f"restart.{n}").read_bytes()[-1] - 1 for n in read)])
+"""
+
+
+@pytest.mark.parametrize(("read", "recoveries"), [([], 0), ([0], 1), ([0, 1], 2)])
+def test_a_node_gets_large_files_of_others_only_if_ranks_open_them(
+    cluster, tmp_path, read, recoveries
+):
+    code, options = f"READ = {read}\n{LARGE}", {"nodes_min": 2, "policy": "auto:no-move"}
+    (run := cluster.submit(gang(tmp_path, code, 2, 1, mpi=False), **options)).wait()
+    before = run.status().record.totals.recoveries
+    for steps in (2, 3):
+        run.resume(gang(tmp_path, code, 2, steps, mpi=False)), run.wait()
+    on_disk = [17 * len({rank, *read}) for rank in range(2)]
+    assert values(run)[1:] == [[[on_disk[rank], rank, *read] for rank in range(2)]] * 2
+    assert run.status().record.totals.recoveries - before <= recoveries
+
+
+def test_a_file_moves_with_the_rank_that_wrote_it(tmp_path):
+    for steps, nodes in ((1, 2), (2, 3)):
+        path = gang(tmp_path, f"READ = []\n{LARGE}", 3, steps, mpi=False)
+        options = {"cores": 2, "virtual_cores": True, "policy": "auto:no-move"}
+        with lockstep.run(path, out=tmp_path / "out", nodes=nodes, **options) as run:
+            last = [*run][-1]["x"]
+    assert last == [[17, rank] for rank in range(3)]
+
+
+def test_a_step_reads_only_changed_files_and_saves_only_new_chunks(folders, monkeypatch):
+    path = start(folders, 0)
+    (
+        (path / "old").write_bytes(os.urandom(9 << 20)),
+        (path / "dump").write_bytes(os.urandom(9 << 20)),
+    )
+    folders.folders[0]._tree.await_tick(), folders.end_step()
+    sizes, read = [], versions.read
+    monkeypatch.setattr(versions, "read", lambda fd, *a: sizes.append(os.fstat(fd)) or read(fd, *a))
+    append(folders, dump="more")
+    assert [each.st_size for each in sizes] == [(9 << 20) + 4]
+    new = [data for name, data in folders.pieces[1][0].items() if name not in folders.pieces[0][0]]
+    assert sum(map(len, new)) < holding.PACK_BYTES
+    assert (folders.out / "files/1.changes").stat().st_size < 100
+
+
+def test_a_write_through_a_mapping_is_saved(folders):
+    mapped = np.memmap(start(folders, 0) / "mapped", np.uint8, "w+", shape=9000)
+    for step in range(3):
+        mapped[step] = 1
+        folders.folders[0]._tree.await_tick(), folders.end_step()
+    assert folders.fetch()["mapped"][:4] == b"\1\1\1\0"
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_what_is_saved_does_not_grow_with_past_steps(folders, tmp_path, monkeypatch, is_local):
+    monkeypatch.setattr(holding, "PACK_BYTES", 10_000)
+    monkeypatch.setattr(holding, "IN_PIECES_BYTES_MAX", 0)
+    is_local and monkeypatch.setenv(SHELF_VARIABLE, str(tmp_path / "packs"))
+    sizes = []
+    for step in range(100):
+        path = start(folders, step) if step % 30 == 0 else folders.paths[0]
+        (path / f"restart.{step:03}").write_bytes(os.urandom(12_000))
+        (path / f"restart.{step - 2:03}").unlink(missing_ok=True)
+        folders.end_step()
+        shelved = sum(each.stat().st_size for each in tmp_path.glob("packs/*"))
+        sizes.append(sum(map(len, folders.pieces[step][0].values())) + shelved)
+    assert max(sizes[70:]) <= max(sizes[:40]) + 100
+    assert bool(shelved) == is_local
+
+
+def test_a_local_run_has_a_large_file_beside_its_pieces(tmp_path):
+    code = """
+    import zlib
+    def main(rank):
+        for step in rank.steps():
+            with open("dump", "ab") as dump:
+                dump.write(np.random.default_rng(step.number).bytes(40 << 20))
+            step.save("x", zlib.crc32(Path("dump").read_bytes()))
+    """
+    for steps in (2, 3):
+        written = run_locally(tmp_path, code, steps, ranks=1)
+
+    dump = b"".join(np.random.default_rng(step).bytes(40 << 20) for step in range(3))
+    last = json.loads((tmp_path / "out/results.jsonl").read_text().splitlines()[-1])
+    assert last["x"] == [zlib.crc32(dump)] == [zlib.crc32((written / "dump").read_bytes())]
+    assert [*tmp_path.glob("out/.lockstep/*/packs/*")]
+
+
+def test_later_ranks_find_the_files_as_they_were_marked(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            with open("log", "a") as log:
+                print(step.number, file=log)
+            rank.mark_files(), step.save("x", sorted(map(str, Path().glob("*log"))))
+        os.rename("log", f"{step.number}.log")
+    """
+    assert contents_of(run_locally(tmp_path, code, 2, ranks=1)) == {"1.log": b"0\n1\n"}
+    assert contents_of(run_locally(tmp_path, code, 3, ranks=1)) == {"2.log": b"0\n1\n2\n"}
+    assert (tmp_path / "out/results.jsonl").read_text().count('[["log"]]') == 3
+
+
+def test_a_local_run_keeps_what_ranks_write_once_they_have_left_a_step(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            with open("log", "a") as log:
+                print(step.number, file=log)
+            if step.number == 1:
+                break
+            step.save("x", 0)
+        Path("report").write_text("done")
+    """
+    written = contents_of(run_locally(tmp_path, code, 9, ranks=1))
+    assert written == {"log": b"0\n", "log.after-last-step": b"0\n1\n", "report": b"done"}
+
+
+def test_a_name_may_have_the_greatest_length(folders):
+    start(folders, 0), append(folders, **{(name := "é" * 127): "a"})
+    (folders.out / "written").mkdir(), (folders.out / "written" / name).write_text("mine")
+    (folders.start(1) / name).write_text("b")
+    folders.look(), folders.end_step()
+    assert sorted(folders.fetch().values()) == [b"a", b"b", b"mine"]
+
+
+def test_a_gap_that_is_filled_leaves_all_files_right(folders):
+    path = start(folders, 0)
+    append(folders, log="0", restart="one file")
+    (path / "restart").unlink(), append(folders, log="1")
+    (path / "restart").mkdir(), append(folders, **{"log": "2", "restart/part": "in parts"})
+    gap = folders.lines.pop(1)
+    assert "log" not in folders.fetch()
+    ranks_files.RanksFiles(folders.out).forget(), folders.lines.insert(1, gap)
+    assert folders.fetch().items() >= {"log": b"012", "restart/part": b"in parts"}.items()
+
+
+def test_a_fetch_mends_what_verify_finds_and_keeps_a_user_s_edit(folders):
+    start(folders, 0), append(folders, a="1", b="2", c="3"), folders.fetch()
+    (written := folders.out / "written").joinpath("a").unlink(), (written / "b").write_text("mine")
+    found = [*ranks_files.flaws(folders.out, reads=False)]
+    assert found == ["written/a is missing", "written/b is not what its steps made"]
+    assert sorted(folders.fetch().values()) == [b"1", b"2", b"3", b"mine"]
+    assert not [*ranks_files.flaws(folders.out, reads=True)]
+
+
+def test_no_file_is_written_through_a_link(folders, tmp_path):
+    path = start(folders, 0, nodes=(0, 1))
+    (outside := tmp_path / "outside").mkdir()
+    (path / "a").symlink_to(outside)
+    (folders.paths[1] / "a").mkdir(), (folders.paths[1] / "a/file").write_text("1")
+    folders.end_step()
+    assert folders.fetch()["a/file"] == b"1" and not [*outside.iterdir()]
+
+
+def test_steps_that_are_computed_again_leave_their_files_in_superseded(cluster, local, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            Path(f"sample-{step.number}").write_bytes(os.urandom(9)), step.save("x", 0)
+            with open("log", "ab") as log:
+                log.write(os.urandom(9))
+    """
+    (run := cluster.submit(gang(tmp_path, code, 1, 2, mpi=False))).wait()
+    run.checkpoint(tmp_path / "state", out := tmp_path / "out")
+    run.resume(path := gang(tmp_path, code, 1, 4, mpi=False)), run.fetch(out, follow=True)
+    before = contents_of(out / "written")
+    access.write(key := tmp_path / "key.pem", local.controllers, local.credential.path.read_bytes())
+    rig.lockstep("submit", path, "--from", tmp_path / "state", "--out", out, "--cluster", key)
+    [moved], after = (
+        map(contents_of, out.glob("superseded/*/written")),
+        contents_of(out / "written"),
+    )
+    assert moved == {name: before[name] for name in ("log", "sample-2", "sample-3")}
+    assert after.keys() == before.keys() and after["log"][:18] == before["log"][:18]
+
+
+@pytest.mark.parametrize("kind", ["tar", "hdf5"])
+def test_later_ranks_append_to_a_file_that_stays_open(tmp_path, kind):
+    opening, adding = "tarfile.open('t', 'a')", "file.addfile(tarfile.TarInfo(str(step.number)))"
+    if kind == "hdf5":
+        pytest.importorskip("h5py")
+        opening, adding = "h5py.File('t', 'a', libver='latest')", "file[str(step.number)] = 1"
+    code = f"""
+    import {opening.partition(".")[0]}
+    def main(rank):
+        file = {opening}
+        for step in rank.steps():
+            {adding}
+            step.number == 4 and die_once()  # Step 0 is published by then.
+            step.save("x", {"file.getnames()" if kind == "tar" else "[*file]"})
+    """
+    run_locally(tmp_path, code, 5, ranks=1)
+    last = json.loads((tmp_path / "out/results.jsonl").read_text().splitlines()[-1])
+    assert last["x"] == [[*"01234"]]
