@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from lockstep.bundle.findings import sent_along as sent_along
     from lockstep.bundle.listing import input_names as input_names
     from lockstep.bundle.listing import program_folder as program_folder
+    from lockstep.bundle.listing import unzipped_bundle as unzipped_bundle
     from lockstep.bundle.loading import earlier_identity as earlier_identity
     from lockstep.bundle.loading import earlier_inputs as earlier_inputs
     from lockstep.bundle.loading import earlier_release as earlier_release
@@ -64,7 +65,7 @@ if TYPE_CHECKING:
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
 _MODULES = {
     "bundle.findings": ["computed_once", "sent_along"],
-    "bundle.listing": ["input_names", "program_folder"],
+    "bundle.listing": ["input_names", "program_folder", "unzipped_bundle"],
     "bundle.loading": [
         "earlier_identity",
         "earlier_inputs",

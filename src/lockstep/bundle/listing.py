@@ -4,8 +4,26 @@ import glob
 import os
 from fnmatch import fnmatchcase
 from pathlib import Path, PurePath
+from typing import NamedTuple
 
-from lockstep.bundle import loading
+from lockstep.bundle import findings, loading
+
+
+class Unzipped(NamedTuple):
+    folder: Path | None
+    """It has the program and its inputs, and its name changes with them. None unless on a node."""
+    program: Path | None
+    """The folder within it that has the program's own file."""
+    digests: dict[str, str]
+    """Of the inputs, by the names that the program gave `input_file`."""
+
+
+def unzipped_bundle() -> Unzipped:
+    """What has travelled to this node."""
+    if not (findings.unzipped and (manifest := loading.origin.earlier)):
+        return Unzipped(None, None, {})
+    digests = {name: each.xxh3_128 for name, each in manifest.inputs.items()}
+    return Unzipped(findings.unzipped, (findings.unzipped / manifest.entry).parent, digests)
 
 
 def program_folder() -> Path:

@@ -1,6 +1,7 @@
 """An ASE driver writes what it writes in plain Python, whenever it is killed."""
 
 import gzip
+import re
 import secrets
 import subprocess
 import sys
@@ -253,7 +254,37 @@ def main(driver):
         if step == 2:
             die_once()
 """
-    assert "forces differ by 0.4 eV" in run(write(tmp_path, ASE + code), check=False)
+    assert "`atoms._calc.bias` cannot be saved" in run(write(tmp_path, ASE + code), check=False)
+    assert not (tmp_path / "out/results.jsonl").exists()
+
+
+@pytest.mark.parametrize("calculator", ["Biased()", "SumCalculator([EMT(), Biased()])"])
+def test_a_handle_must_repeat_its_last_calculation(tmp_path, calculator):
+    code = f"""
+import ctypes
+from ase.calculators.mixing import SumCalculator
+
+class Biased(EMT):
+    def __init__(self):
+        super().__init__()
+        self.bias = ctypes.pointer(ctypes.c_double())
+
+    def calculate(self, *given):
+        super().calculate(*given)
+        self.bias[0] += 0.1
+        self.results["forces"] = self.results["forces"] + self.bias[0]
+
+def main(driver):
+    atoms = copper(1)
+    atoms.calc = {calculator}
+    dyn = VelocityVerlet(atoms, units.fs)
+    for step in driver.steps(atoms):
+        dyn.run(2)
+        atoms.wrap()
+        step == 2 and die_once()
+"""
+    said = run(write(tmp_path, ASE + code), check=False)
+    assert re.search(r"the forces of `atoms.*` differ by 0.\d eV/Å .* in bias", said), said
 
 
 def test_a_break_ends_the_run_with_its_step(tmp_path, hosts):
@@ -319,6 +350,7 @@ def main(driver):
         ("for step in driver.steps(atoms.calc): pass", {}, "takes the Atoms"),
         ("ramp = (n for n in range(9))\n    LOOP", {}, "`ramp` cannot be saved"),
         ("log = gzip.open('log.gz', 'wt')\n    LOOP", {}, "`log` cannot be saved"),
+        ("atoms.calc.ramp = (n for n in ())\n    STEP: atoms.calc.ramp", {}, "ramp` cannot be"),
         ("read('absent.xyz')\n    LOOP", {}, "name it in `files`"),
         ("LOOP", {"files": ["absent.xyz"]}, "does not exist"),
         ("LOOP", {"analysis": {"colour": "enrgy", "frame_every": 1}}, "Did you mean"),
@@ -327,6 +359,7 @@ def main(driver):
     ],
 )
 def test_mistakes_are_named(tmp_path, lines, options, said):
+    lines = lines.replace("STEP", "for step in driver.steps(atoms)")
     lines = lines.replace("LOOP", "for step in driver.steps(atoms): raise SystemExit(3)")
     path = write(
         tmp_path, f"{ASE}\ndef main(driver):\n    atoms = copper(1)\n    {lines}", **options

@@ -147,7 +147,7 @@ def main(driver):
 
     run(edited("1", 2))
     said = run(edited("22", 3), check=False)
-    names = "HOT", "given.warmer", " Maker.thermostat()", "a default of", "helper.MORE", "more()"
+    names = "HOT", " given", " Maker.thermostat()", "a default of", "helper.MORE", "more()"
     assert [each for each in names if each not in said] == []
     assert len(lines_of(run(edited("1", 2)))) == 2
 

@@ -7,7 +7,7 @@ copy atoms do the same to a `Trail` beside them.
 import functools
 import itertools
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -59,19 +59,25 @@ def trail_of(atoms: Any, otherwise: Trail | None = None) -> Trail | None:
     return trail
 
 
+def trails_among(ids: Collection[int]) -> list[tuple[Any, Trail]]:
+    """With their atoms."""
+    found = [known[0]() for key, known in _known.copy().items() if key in ids]
+    return [(atoms, trail) for atoms in found if (trail := trail_of(atoms))]
+
+
 def watch(look: Callable[[Any], object], count: Callable[[Any], None]) -> None:
     """From now on it `look`s at atoms that may have moved, and `count`s each dynamics' timestep."""
     followers: dict[str, Any] = {"__delitem__": _remove, "extend": _extend, "__imul__": _repeat}
     followers |= {"__getitem__": _select, "copy": _copy}
     for name, follow in followers.items():
-        setattr(Atoms, name, _around(getattr(Atoms, name), follow))
+        setattr(Atoms, name, around(getattr(Atoms, name), follow))
 
     def look_first(call: Callable[[], Any], atoms: Any, *_: Any, **__: Any) -> Any:
         look(atoms)
         return call()
 
     for name in ("wrap", "get_forces", "get_potential_energy"):
-        setattr(Atoms, name, _around(getattr(Atoms, name), look_first))
+        setattr(Atoms, name, around(getattr(Atoms, name), look_first))
     _count_timesteps(look, count)
 
 
@@ -99,17 +105,17 @@ def _count_timesteps(look: Callable[[Any], object], count: Callable[[Any], None]
 
     def watch_class(kind: Any) -> None:
         if "step" in vars(kind):
-            kind.step = _around(kind.step, step)
+            kind.step = around(kind.step, step)
         for each in kind.__subclasses__():
             watch_class(each)
 
     base: Any = next(e for e in MolecularDynamics.__mro__ if "call_observers" in vars(e))
-    base.call_observers = _around(base.call_observers, call_observers)
+    base.call_observers = around(base.call_observers, call_observers)
     base.__init_subclass__ = classmethod(watch_class)
     watch_class(base)
 
 
-def _around(method: Any, wrap: Callable[..., Any]) -> Any:
+def around(method: Any, wrap: Callable[..., Any]) -> Any:
     @functools.wraps(method)
     def wrapped(*given: Any, **named: Any) -> Any:
         return wrap(lambda: method(*given, **named), *given, **named)

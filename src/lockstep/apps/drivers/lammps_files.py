@@ -1,12 +1,15 @@
 """LAMMPS's files under a driver, which reads and writes them too. So they lie where it says."""
 
+import contextlib
 import os
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
+from lockstep.apps.drivers.state import places as state
 from lockstep.apps.lammps.image.files import Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.places import Places
+from lockstep.apps.lammps.image.streams import Stream
 
 
 class _AsNamed(Places):
@@ -26,10 +29,31 @@ class _AsNamed(Places):
 class FilesInPlace(Files):
     """An image has only their streams, and temporary files. The gang keeps the others."""
 
+    places: state.Places
+    opened_before: Mapping[str, int] = {}
+    """The lengths of the files that 0.10.0 had open, in the order of their opening."""
+
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
         super().__init__(base, inputs, potentials)
         self.private = Path.cwd()  # The session's own folder.
         self._places = self._as_named = _AsNamed(self.private)
+
+    def open(self, name: str, mode: str, program: str | None = None) -> int:
+        """The driver may change its folder while the file is open."""
+        if address := super().open(name, mode, program):
+            stream = self.streams[address]
+            if os.path.lexists(stream.name) and not self.is_temporary(stream.name):
+                stream.name = str(Path(self._places.of(stream.name)).absolute())
+        return address
+
+    def full_name(self, name: str) -> str:
+        return super().full_name(self.places.present(name))
+
+    def enter(self, folder: str) -> None:
+        """As in LAMMPS, `shell cd` also moves the driver."""
+        with contextlib.suppress(OSError):
+            os.chdir(self.full_name(folder))
+            self._entered = ""
 
     def make_temporary(self, template: str) -> str:
         self._as_named.temporary += (os.path.normpath(template[:-6]),)
@@ -40,6 +64,8 @@ class FilesInPlace(Files):
     def save(self, read_later: ReadLater) -> SavedFiles:
         self.flush()
         streams = {address: self.streams.as_it_stands(address) for address in self.streams}
+        for stream in streams.values():
+            stream.name = self.places.lasting(stream.name)
         private = self._as_named.private
         contents = {
             str(path).removeprefix(private): (path.read_bytes(), path.stat().st_size)
@@ -59,8 +85,17 @@ class FilesInPlace(Files):
         for name, (data, _) in saved.contents.items():
             Path(self._places.of(name)).write_bytes(data)
         for address, stream in saved.streams.items():
+            stream.name = self.places.present(self._locate(stream))
             self._reopen(address, stream)
         self.look_again()
+
+    def _locate(self, stream: Stream) -> str:
+        """0.10.0 has not saved the folder in which a stream was opened."""
+        ending = os.path.normpath(f"/{stream.name}")
+        fitting = [name for name in reversed([*self.opened_before]) if name.endswith(ending)]
+        if Path(stream.name).is_absolute() or not (fitting and stream.writes):
+            return stream.name
+        return max(fitting, key=lambda name: self.opened_before[name] == stream.position)
 
     def look_again(self) -> None:
         """All ranks call it together, and learn of the files that the driver has written."""

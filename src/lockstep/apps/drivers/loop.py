@@ -1,12 +1,13 @@
 """Calls a driver in a rank, and makes a step of each turn of its loop."""
 
 import copy
+import gc
 import os
 import sys
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Set
+from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from pathlib import Path
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import msgspec
@@ -14,11 +15,22 @@ import msgspec
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.drivers import edits, set_up
+from lockstep.apps.drivers.earlier.resuming import Earlier
 from lockstep.apps.drivers.sights import OWN_NAMES, SIGHT, VALUES, Analyses, Sight
-from lockstep.apps.drivers.variables import Reduced, Variables, as_loaded, own_owners, variables_of
+from lockstep.apps.drivers.state.libraries import Libraries
+from lockstep.apps.drivers.state.own_code import OwnCode
+from lockstep.apps.drivers.state.places import Places
+from lockstep.apps.drivers.state.unpickling import Reduced, Setting
+from lockstep.apps.drivers.state.variables import (
+    Head,
+    Unsaved,
+    Variables,
+    head_of,
+    import_as_before,
+)
 from lockstep.apps.drivers.written import Saved, Written
 
-FORMAT = 1
+FORMAT = 2
 _NOT_THERE = "\nIf that is an input, name it in `files`, so that it travels with the run"
 
 
@@ -26,7 +38,7 @@ class Engine(ABC):
     """What computes the timesteps."""
 
     def __init__(self, rank: lockstep.Rank) -> None:
-        self.rank = rank
+        self.rank, self.places = rank, Places(rank)
         self.needs: Set[str] = set()
         """The arrays that the analysis uses."""
         self.follows_atoms = False
@@ -59,7 +71,36 @@ class Engine(ABC):
         return []
 
     def calculators(self) -> list[Any]:
+        """As 0.10.0 found them."""
         return []
+
+    def names_read(self) -> set[str]:
+        """Of the files that compiled code has read."""
+        return set()
+
+    def hook(self) -> None:  # noqa: B027
+        """Changes the library's classes, before the set-up if it can."""
+
+    def adopt(self, setting: Setting, used_in_loop: set[str]) -> None:  # noqa: B027
+        """Looks among the set-up's objects for those that it saves in its own way."""
+
+    def prepare_to_save(self, has_failed: bool) -> None:  # noqa: B027
+        """Once more if a variable could not be saved."""
+
+    def beside(self, met: Collection[int], codes: Collection[CodeType]) -> Any:
+        """What it knows of the objects with those ids. A save has also met those own functions."""
+        return None
+
+    def handles(self) -> list[Any]:
+        """What it has left out of a save."""
+        return []
+
+    def rehearse(self, load: Callable[[], None], saved: Mapping[str, Any]) -> None:  # noqa: B027
+        """Among the set-up's files. It may `load` the variables, to see what it must make anew."""
+
+    def load(self, restore: Callable[[], Any]) -> None:
+        """`restore` puts the variables back, and returns what was `beside` them."""
+        restore()
 
     def reduce(self, value: Any) -> Reduced | None:
         """How to pickle an object that only the engine knows."""
@@ -95,7 +136,7 @@ class Driver:
         self._made_anew: list[Any] = [self]
         self._values: dict[str, Any] = {}
         self._main: Any = None
-        self._as_loaded: dict[int, dict[str, Any]] = {}
+        self._earlier: Earlier | None = None
         self._has_looped = self._has_ended = False
         self._step = 0
         self._left_in: Callable[[], None] | None = None  # Ends the step that it has broken off.
@@ -130,10 +171,14 @@ class Driver:
         self._rank.keep_open(path)
 
     def run(self, main: Callable[[Any], object], inputs: Mapping[str, Path]) -> None:
-        function = set_up.function_of(main)
-        self._main, self._as_loaded = function.__code__, as_loaded(owners := own_owners(function))
-        self._watch = edits.Watch(function, {n: variables_of(each) for n, each in owners.items()})
-        self._names = {each for each in set_up.words_before_loop(main) if isinstance(each, str)}
+        self._own = OwnCode(function := set_up.function_of(main))
+        self._main, self._used_in_loop = function.__code__, set_up.attributes_in_loop(main)
+        if self._rank.restored.get("format") == 1:
+            self._earlier = Earlier(main)
+        else:
+            self._engine.hook()
+        self._libraries = Libraries(self._own)
+        self._watch = edits.Watch(main, self._own, self._engine.places)
         if self._rank.first_step:
             self._written.set_aside(inputs)
             self._engine.of_all_ranks(None)
@@ -156,17 +201,23 @@ class Driver:
     def _loop(self, frame: FrameType, subject: Any, find: Callable[[], Any]) -> Iterator[int]:
         rank, engine = self._rank, self._engine
         self._watch.end()
-        self._set_up = self._watch.found(self._names)
-        edits.require_same(rank.restored.get("set-up", {}), self._set_up)
+        head = head_of(rank.restored["head"]) if "head" in rank.restored else None
+        if head:
+            import_as_before(head, engine.places)
         engine.begin(subject, find)
         anew = [*self._made_anew, *engine.made_anew()]
-        variables = Variables(
-            frame, self._written, anew, engine.calculators(), engine.reduce, self._as_loaded
-        )
-        engine.of_all_ranks(None)
-        self._written.end_set_up()
-        if rank.first_step:
-            self._restore(variables)
+        named = {f"driver.made_anew() number {at}": each for at, each in enumerate(anew)}
+        known = self._own, self._watch, self._libraries, engine.places
+        variables = Variables(frame, *known, named, {"driver.steps()": subject}, engine)
+        self._watch.end_set_up(engine.names_read(), variables.setting.anchors.objects)
+        if self._earlier:
+            self._go_on_from_earlier(self._earlier, frame, anew)
+        engine.adopt(variables.setting, self._used_in_loop)
+        if head:
+            self._restore(variables, head)
+        elif not self._earlier:
+            self._pickled(variables)  # What cannot be saved shows before the first step.
+            self._end_set_up()
         self._written.is_setting_up = False
         self._look()
         engine.settle()
@@ -183,8 +234,33 @@ class Driver:
             rank.end_step()
         self._has_ended = True
 
-    def _restore(self, variables: Variables) -> None:
-        engine, written, saved = self._engine, self._written, self._rank.restored
+    def _restore(self, variables: Variables, head: Head) -> None:
+        engine, saved = self._engine, self._rank.restored
+        variables.take_edits(head)
+        engine.rehearse(lambda: variables.rehearse(head, saved["variables"]), saved)
+        self._put_back()
+        engine.load(lambda: variables.restore(head, saved["variables"]))
+        engine.go_on()
+
+    def _go_on_from_earlier(self, earlier: Earlier, frame: FrameType, anew: list[Any]) -> None:
+        engine, saved = self._engine, self._rank.restored
+        earlier.require_no_edit(saved["set-up"], self._watch.called)
+        variables = earlier.variables(
+            frame, self._written, anew, engine.calculators(), engine.reduce
+        )
+        self._put_back()
+        variables.restore(saved["variables"])
+        engine.hook()
+        engine.go_on()
+
+    def _end_set_up(self) -> None:
+        self._engine.of_all_ranks(None)
+        self._written.end_set_up()
+
+    def _put_back(self) -> None:
+        """The files, and the engine's own state."""
+        engine, written = self._engine, self._written
+        self._end_set_up()
         engine.let_go_of_files()
         written.flush()
         engine.of_all_ranks(None)
@@ -193,10 +269,16 @@ class Driver:
         for stream in written.flush().values():  # Also one that a calculator holds.
             if stream.seekable():
                 stream.seek(0, os.SEEK_END)
-        engine.restore(saved)
-        variables.restore(saved["variables"])
-        engine.go_on()
+        engine.restore(self._rank.restored)
         self._values.clear()
+
+    def _pickled(self, variables: Variables) -> tuple[bytes, bytes]:
+        self._engine.prepare_to_save(has_failed=False)
+        try:
+            return variables.save()
+        except Unsaved:
+            self._engine.prepare_to_save(has_failed=True)
+        return variables.save()
 
     def _break_off(self, step: lockstep.RankStep, variables: Variables) -> None:
         """Python would swallow an error here. The step also has what follows the loop."""
@@ -214,6 +296,7 @@ class Driver:
         return sight
 
     def _save(self, step: lockstep.RankStep, variables: Variables) -> None:
+        gc.collect()  # `ase.db` leaves its files to the collector.
         engine, sight = self._engine, self._look()
         step.save(SIGHT, msgspec.json.encode(sight))
         step.save(VALUES, engine.values() | self._values)
@@ -221,11 +304,10 @@ class Driver:
         self._values = {}
         for name, array in (engine.arrays() if sight else {}).items():
             step.save(name, array)
-        for name, block in engine.state().items():
+        head, pickled = self._pickled(variables)
+        for name, block in (engine.state() | {"head": head, "variables": pickled}).items():
             step.save_state(name, block)
-        step.save_state("variables", variables.save())
         step.save_state("files", msgspec.msgpack.encode(self._written.state()))
-        step.save_state("set-up", self._set_up)
         step.save_state("format", FORMAT)
         engine.settle()
 

@@ -1,10 +1,17 @@
-"""What a driver's processes have open."""
+"""A driver's processes: who holds them, and what they have open."""
 
 import contextlib
+import gc
 import os
 import stat
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Mapping
 from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+_PARTS_DEEP = 6  # Within a calculator: its server's process, or the calculators that it adds up.
 
 
 def family() -> list[int]:
@@ -27,6 +34,19 @@ def files_written_by(pids: Iterable[int], but: Container[int] = ()) -> set[str]:
         for link, target in _open_in(pid)
         if not (pid == os.getpid() and int(link.name) in but) and _is_written(link)
     }
+
+
+def parts_of(objects: list[Any], ends: Mapping[int, Any] = {}) -> Iterator[Any]:
+    """It does not look into the `ends`, which are given by their ids."""
+    seen = set[int]()
+    for _ in range(_PARTS_DEEP):
+        found = gc.get_referents(*objects) + [e.base for e in objects if type(e) is np.ndarray]
+        kinds = type | ModuleType | FunctionType
+        objects = [*{id(e): e for e in found if id(e) not in seen}.values()]
+        objects = [each for each in objects if not issubclass(type(each), kinds)]
+        seen.update(map(id, objects))
+        yield from objects
+        objects = [each for each in objects if id(each) not in ends]
 
 
 def has_socket(pid: int) -> bool:

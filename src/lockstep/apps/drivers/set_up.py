@@ -1,9 +1,11 @@
 """Reads a driver's compiled code: what comes before its loop, and how it leaves the loop."""
 
+import bisect
 import dis
 import functools
 import hashlib
 import itertools
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from types import CodeType, FrameType, FunctionType
@@ -14,11 +16,17 @@ import numpy as np
 from lockstep import ProgramError
 
 LOOP = "for step in driver.steps(...):"
-CACHED: Any = type(functools.cache(print))
 _SCALARS = (int, float, complex, str, bytes, type(None), np.number, PurePath)
 _NAMING = ("LOAD_", "STORE_", "BINARY_OP", "IMPORT_", "KW_NAMES")
 _ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _FILLING = ("CACHE", "EXTENDED_ARG", "SWAP", "NOT_TAKEN")
+_CLOSING = (
+    "MAKE_CELL",
+    "COPY_FREE_VARS",
+    "LOAD_CLOSURE",
+    "MAKE_FUNCTION",
+    "SET_FUNCTION_ATTRIBUTE",
+)
 
 
 def function_of(main: Callable[..., Any]) -> FunctionType:
@@ -49,25 +57,83 @@ def identity(main: Callable[..., Any]) -> dict[str, str]:
 
 def words_before_loop(main: Callable[..., Any]) -> list[Any]:
     code = function_of(main).__code__
+    return _words_of(code, _acting(code)[: _index_of_loop(main)])
+
+
+def _index_of_loop(main: Callable[..., Any]) -> int:
+    code = function_of(main).__code__
     bound = len(main.args) if isinstance(main, functools.partial) else 0
     driver, all_ = code.co_varnames[bound : bound + 1], _acting(code)
     for at, each in enumerate(all_):
         if each.opname in _ATTRIBUTES and each.argval == "steps" and _name(all_[at - 1]) in driver:
-            return _words_of(all_[:at])
+            return at
     raise ProgramError(f"{code.co_name}() needs a loop `{LOOP}`")
 
 
 def digest_of(code: CodeType) -> str:
-    return short(" ".join(map(_word, _words_of(_acting(code)))), 0)
+    return short(" ".join(map(_word, _words_of(code, _acting(code)))), 0)
 
 
-def functions_in(member: Any) -> list[Any]:
-    """Of a class or a module."""
-    if isinstance(member, property):
-        return [member.fget, member.fset, member.fdel]
-    if isinstance(member, staticmethod | classmethod | CACHED):
-        return functions_in(member.__wrapped__)
-    return [member.func if isinstance(member, functools.cached_property) else member]
+@functools.cache
+def exact_digest(code: CodeType) -> str:
+    """Of all that it does itself. The functions within it have digests of their own."""
+    return _digest(code, _acting(code))
+
+
+def exact_digest_before_loop(main: Callable[..., Any]) -> str:
+    all_, at = _acting(code := function_of(main).__code__), _index_of_loop(main)
+    at += [each.opname for each in all_[at:]].index("FOR_ITER")
+    lines = {*map(_line_of, all_[:at])}
+    # From Python 3.12 on, the handlers of exceptions come last.
+    earlier = {*range(_line_of(all_[at]) or 0)} - lines
+    return _digest(code, all_[:at] + [e for e in all_[at:] if _line_of(e) in earlier])
+
+
+def attributes_in_loop(main: Callable[..., Any]) -> set[str]:
+    later = _acting(function_of(main).__code__)[_index_of_loop(main) :]
+    end = next(each.argval for each in later if each.opname == "FOR_ITER")
+    return {each.argval for each in later if each.opname in _ATTRIBUTES and each.offset < end}
+
+
+def attributes_in(code: CodeType) -> set[str]:
+    """Those that it reads."""
+    return {each.argval for each in _instructions(code) if each.opname in _ATTRIBUTES}
+
+
+def _digest(code: CodeType, instructions: list[dis.Instruction]) -> str:
+    """It stays the same if a function within the code uses other variables."""
+    cells, kept = {*code.co_cellvars, *code.co_freevars}, list[tuple[int, str, Any]]()
+    for each in instructions:
+        name, value = each.opname, each.argval
+        if isinstance(value, CodeType):
+            del kept[len(kept) - bool(value.co_freevars) :]  # The tuple of its cells.
+        elif "_FAST" in name or name in ("LOAD_DEREF", "STORE_DEREF", "DELETE_DEREF"):
+            actions = [e for e in name.split("_") if e in ("LOAD", "STORE", "DELETE")]
+            for action, variable in zip(actions, _variables_of(each), strict=False):
+                if not ("_FAST" in name and variable in cells):
+                    kept.append((each.offset, action, variable))
+        elif name not in _CLOSING:
+            kept.append((each.offset, name, _Jump(value) if each.opcode in dis.hasjrel else value))
+    offsets = [offset for offset, _, _ in kept]
+    words = (
+        (name, bisect.bisect_left(offsets, value) if isinstance(value, _Jump) else _word(value))
+        for _, name, value in kept
+    )
+    return short(repr((code.co_varnames[: code.co_argcount + code.co_kwonlyargcount], [*words])), 0)
+
+
+class _Jump(int):
+    """An offset."""
+
+
+def _line_of(instruction: dis.Instruction) -> int | None:
+    return instruction.positions.lineno if instruction.positions else None
+
+
+def _variables_of(instruction: dis.Instruction) -> tuple[Any, ...]:
+    """One instruction may load or store two."""
+    found = instruction.argval
+    return found if "_FAST" in instruction.opname and isinstance(found, tuple) else (found,)
 
 
 def is_constant(value: Any) -> bool:
@@ -118,20 +184,20 @@ def _acting(code: CodeType) -> list[dis.Instruction]:
     return [each for each in _instructions(code) if each.opname not in _FILLING]
 
 
-def _words_of(instructions: list[dis.Instruction]) -> list[Any]:
+def _words_of(code: CodeType, instructions: list[dis.Instruction]) -> list[Any]:
+    cells = {*code.co_cellvars, *code.co_freevars} if sys.version_info >= (3, 13) else set()
     return [
-        each.argval
+        word
         for each in instructions
-        if each.opname.startswith(_NAMING)
-        and each.opname != "LOAD_CLOSURE"
-        and not isinstance(each.argval, CodeType)  # A resume may mend an observer.
+        if each.opname.startswith(_NAMING) and each.opname != "LOAD_CLOSURE"
+        for word in _variables_of(each)
+        if not isinstance(word, CodeType)  # A resume may mend an observer.
+        and not ("_FAST" in each.opname and word in cells)
     ]
 
 
 def _name(instruction: dis.Instruction) -> Any:
-    """One instruction may load two variables."""
-    found = instruction.argval
-    return found[-1] if isinstance(found, tuple) and found else found
+    return _variables_of(instruction)[-1]
 
 
 def _names_of(instructions: Iterator[dis.Instruction]) -> Iterator[str]:

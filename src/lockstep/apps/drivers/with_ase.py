@@ -7,7 +7,8 @@ import pickle
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from types import CodeType
 from typing import Any
 
 import msgspec
@@ -25,16 +26,16 @@ from lockstep.apps.analysis.measures.shells import find_gap
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import UPRIGHT, is_tilt
 from lockstep.apps.drivers import following, processes
+from lockstep.apps.drivers.calculators import NOISE_MAX, Calculators
 from lockstep.apps.drivers.loop import Engine
-from lockstep.apps.drivers.shared import parts_of
 from lockstep.apps.drivers.sights import First, Sight
+from lockstep.apps.drivers.state.unpickling import Reduced, Setting
 from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.lammps.system.atoms import Box
 from lockstep.apps.lammps.system.sample import Sample
 
 _PS = 1000 * units.fs
 _VACUUM = 2.5  # Å, around atoms that have no cell.
-_NOISE_MAX = 0.01  # eV/Å. A self-consistent field that starts afresh changes the forces by less.
 _THREADED = ("OMP", "OPENBLAS", "MKL", "BLIS")
 _GETTERS = {
     "energy": "get_potential_energy",
@@ -61,6 +62,8 @@ class Ase(Engine):
         super().__init__(rank)
         self._threads = rank.restored.get("threads") or threads or len(os.sched_getaffinity(0))
         self._remarks: dict[str, Any] = {}
+        self._latest: Any = None  # The watched atoms, once the set-up has ended.
+        self._calculators: Calculators | None = None
         os.environ.update({f"{each}_NUM_THREADS": str(self._threads) for each in _THREADED})
         self._set_threads()
         sys.addaudithook(_make_way_for_server)
@@ -72,8 +75,39 @@ class Ase(Engine):
         self._trail = following.begun(subject)._replace(ids=np.arange(1, count + 1))
         self._course = _Course(self._trail.ids, self._trail.positions, self._trail.laps, count)
         following.give(subject, self._trail)
-        following.watch(self._follow, self._count)
         self._set_threads()
+
+    def hook(self) -> None:
+        following.watch(self._follow, self._count)
+
+    def adopt(self, setting: Setting, used_in_loop: set[str]) -> None:
+        self._calculators = Calculators(setting, self._atoms.calc, used_in_loop)
+
+    def reduce(self, value: Any) -> Reduced | None:
+        return self._calculators.reduce(value) if self._calculators else None
+
+    def prepare_to_save(self, has_failed: bool) -> None:
+        assert self._calculators
+        self._calculators.find_handles(has_failed)
+
+    def handles(self) -> list[Any]:
+        return self._calculators.handles() if self._calculators else []
+
+    def beside(self, met: Collection[int], codes: Collection[CodeType]) -> Any:
+        assert self._calculators
+        self._calculators.require_no_use(codes, met)
+        return self._atoms, following.trails_among(met)
+
+    def rehearse(self, load: Callable[[], None], saved: Mapping[str, Any]) -> None:
+        assert self._calculators
+        if saved["has handles"] and (change := self._calculators.rehearse(load)):
+            self._remarks = {"force_change_at_resume": change}
+
+    def load(self, restore: Callable[[], Any]) -> None:
+        assert self._calculators
+        self._latest, trails = self._calculators.restore(restore)
+        for atoms, trail in trails:
+            following.give(atoms, trail)
 
     @property
     def _atoms(self) -> Any:
@@ -149,21 +183,20 @@ class Ase(Engine):
         return values | remarks
 
     def state(self) -> dict[str, Any]:
-        forces = self._results().get("forces")
-        return {"course": self._course, "last forces": forces, "threads": self._threads}
+        has_handles = bool(self._calculators and self._calculators.have_handles)
+        return {"course": self._course, "has handles": has_handles, "threads": self._threads}
 
     def restore(self, saved: Mapping[str, Any]) -> None:
-        self._course, self._forces = saved["course"], saved["last forces"]
+        self._course, self._forces = saved["course"], saved.get("last forces")
 
     def go_on(self) -> None:
-        """A calculator that could not be saved must still give the saved forces."""
         atoms, course = self._atoms, self._course
         self._trail = following.begun(atoms)._replace(ids=course.ids, laps=course.laps)
         following.give(atoms, self._trail)
-        if self._forces is None:
+        if self._forces is None:  # Only 0.10.0 has saved them.
             return
         change = float(np.abs(self._atoms.get_forces(apply_constraint=False) - self._forces).max())
-        if not change <= _NOISE_MAX:
+        if not change <= NOISE_MAX:
             raise ProgramError(
                 f"the calculator's forces differ by {change:.3g} eV/Å from those of the saved "
                 "step. It has changed, or has a state that cannot be pickled, such as a bias"
@@ -174,7 +207,7 @@ class Ase(Engine):
         """A calculator's programs wait for its next call, and have nothing left to write."""
         if not (children := processes.descendants()):
             return
-        parts = [*parts_of(self.calculators())]
+        parts = [*processes.parts_of(self.calculators())]
         pids = [each.pid for each in parts if issubclass(type(each), subprocess.Popen)]
         if any(issubclass(type(each), socket.socket) for each in parts):
             pids += filter(processes.has_socket, children)
@@ -202,6 +235,8 @@ class Ase(Engine):
         return found
 
     def _follow(self, moved: Any) -> None:
+        if self._latest is None:
+            return
         if (atoms := getattr(moved, "atoms", moved)) is self._atoms:  # Also within a filter.
             self._trail = following.trail_of(atoms, self._trail) or self._trail
         else:
@@ -209,7 +244,7 @@ class Ase(Engine):
 
     def _count(self, dynamics: Any) -> None:
         self._follow(dynamics.atoms)
-        if getattr(dynamics.atoms, "atoms", dynamics.atoms) is self._latest:
+        if getattr(dynamics.atoms, "atoms", dynamics.atoms) is self._latest is not None:
             self._course.timestep += 1
             self._course.time += dynamics.dt / _PS if isinstance(dynamics, MolecularDynamics) else 0
 

@@ -9,6 +9,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from pathlib import Path
+from types import MethodType
 from typing import Any, NoReturn, cast
 
 import msgspec
@@ -18,10 +19,11 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis.quantities import unknown
 from lockstep.apps.atoms import snapshot
+from lockstep.apps.drivers.earlier.files import lengths_in
 from lockstep.apps.drivers.lammps_files import FilesInPlace
 from lockstep.apps.drivers.loop import Driver, Engine
 from lockstep.apps.drivers.sights import STAYERS, Analyses, First, Sight
-from lockstep.apps.drivers.variables import Reduced
+from lockstep.apps.drivers.state.unpickling import Reduced
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.driver.past import Past
@@ -46,6 +48,7 @@ class _Kept(msgspec.Struct):
     is_open: bool = False
     highest_id: int = 0  # In any snapshot.
     fixes: dict[str, str] = {}  # Their styles, by their names.
+    folders: dict[str, str] = {}  # As `Places.former`.
 
 
 class Lammps(Engine):
@@ -53,6 +56,7 @@ class Lammps(Engine):
         super().__init__(rank)
         assert isinstance(instance.files, FilesInPlace)
         self._instance, self._files, self._kept = instance, instance.files, _Kept(Cursor([]))
+        self._files.places = self.places
         self._feeder = _Feeder(instance, self._kept.cursor, ())
         self._feeder.plugins, self._feeder.used_again = image.installed_plugins(), []
         self._given: Any = None  # What the driver holds, also after it has closed and opened it.
@@ -132,6 +136,9 @@ class Lammps(Engine):
         self._kept = msgspec.msgpack.decode(saved["kept"], type=_Kept)
         if self._kept.first and not self._kept.highest_id:  # 0.10.0 noted no fixes and no ids.
             self._kept.fixes, self._kept.highest_id = {"": "gcmc"}, sys.maxsize
+        self.places.former = self._kept.folders
+        if saved["format"] == 1:
+            self._files.opened_before = lengths_in(saved["files"], self.rank)
         if self._kept.is_open:
             self._instance.load(image.Image(saved["pages"], saved["contents"]))
             self._instance.begin_step()
@@ -144,6 +151,11 @@ class Lammps(Engine):
 
     def reduce(self, value: Any) -> Reduced | None:
         """What `extract_atom` has returned still shows LAMMPS's memory after a restore."""
+        if type(value) is MethodType and value.__self__ is self._given:
+            names = (
+                n for n in dir(type(self._given)) if getattr(type(self._given), n) is value.__func__
+            )
+            return getattr, (self._given, next(names))
         if type(value) is np.ndarray and self._holds(value.ctypes.data):
             return _view, ({**value.__array_interface__},)
         if isinstance(value, _POINTER):
@@ -152,9 +164,12 @@ class Lammps(Engine):
                 kind, depth = kind._type_, depth + 1
             if not address or self._holds(address):
                 return _pointer, (address, kind, depth)
-        if isinstance(value, ctypes.Array):  # As `gather_atoms` returns.
-            return _array, (value._type_, len(value), bytes(value))
+        if isinstance(value, ctypes.Array) and self._holds(address := ctypes.addressof(value)):
+            return _at, (type(value), address)
         return None
+
+    def names_read(self) -> set[str]:
+        return self._files.wanted
 
     def of_all_ranks(self, value: Any) -> list[Any]:
         return ranks.broadcast(ranks.gather(value))
@@ -206,6 +221,8 @@ class Lammps(Engine):
         cursor, feeder = self._kept.cursor, self._feeder
         feeder.cursor, feeder.needs, feeder.follows_atoms = cursor, self.needs, self.follows_atoms
         feeder.highest_id, feeder.fixes = self._kept.highest_id, self._kept.fixes
+        marks = self.places.marks.items()
+        self._kept.folders |= {n: e for n, e in marks if any(n in each.text for each in lines)}
         cursor.past = Past({_SOURCE: lines}, files=[_SOURCE])  # No edit will ask for it.
         cursor.pending, cursor.loops, cursor.run = [lines[::-1]], [], None
         while run := feeder.advance():
@@ -313,5 +330,10 @@ def _pointer(address: int, kind: Any, depth: int) -> Any:
     return ctypes.cast(address, kind)
 
 
+def _at(kind: Any, address: int) -> Any:
+    return kind.from_address(address)
+
+
 def _array(kind: Any, length: int, data: bytes) -> Any:
+    """Only those of 0.10.0."""
     return (kind * length).from_buffer_copy(data)

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 import lockstep
 from lockstep.apps.drivers import processes
-from lockstep.apps.drivers.overwritten import Overwritten, Stamp, stamp_of
+from lockstep.apps.drivers.earlier.overwritten import Overwritten, Stamp, stamp_of
 
 _ASIDE = ".aside-"
 _END_BYTES = 4096

@@ -1,12 +1,13 @@
-"""Saves the variables of a running function, and gives them to a new call that has got as far.
+"""Gives the variables that 0.10.0 has saved to a new call that has got as far.
 
-An object that the set-up has made keeps its identity and gets its saved contents, since files,
-calculators and `with` statements refer to it. See journal/python-drivers.md.
+That release numbered the set-up's objects in the order in which its pickler met them. So the
+pickler is still here.
 """
 
 import contextlib
 import copyreg
 import ctypes
+import functools
 import io
 import os
 import pickle
@@ -28,8 +29,10 @@ import cloudpickle
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.drivers import shared, streams
-from lockstep.apps.drivers.set_up import CACHED, functions_in, is_constant, names_in
+from lockstep.apps.drivers.earlier import shared, streams
+from lockstep.apps.drivers.set_up import is_constant, names_in
+from lockstep.apps.drivers.state.own_code import CACHED
+from lockstep.apps.drivers.state.variables import lay_out, set_locals
 from lockstep.apps.drivers.written import Written
 
 Key = tuple[str, str, int]
@@ -40,10 +43,6 @@ _WITHOUT_STATE = (
     *(type(threading.Lock()), type(threading.RLock()), threading.Thread, socket.socket),
     *(subprocess.Popen, Executor, Pool, ctypes.CDLL),
 )
-_LOOKING = {"locals", "vars", "dir", "NameError", "UnboundLocalError"}
-"""By these, a function can tell whether a variable has been deleted."""
-_MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
-"""A calculator with objects of these is large to save, and its forces follow from its input."""
 _UNSAVED = (
     "the variable `{}` cannot be saved: {}. Let each step make and delete it. If the set-up makes "
     "it, and later steps do not depend on what it has been through, call driver.made_anew() on it"
@@ -71,8 +70,7 @@ class Variables:
         self._counts, self._variable = Counter[tuple[str, str]](), ""
         self._fixed: dict[tuple[int, str], Any] = {}  # By owner and name.
         self._home = Path(frame.f_code.co_filename).parent
-        self._as_loaded, self._environment = as_loaded, {**os.environ}
-        self._folder, self._first_names = Path.cwd(), {*frame.f_locals}
+        self._as_loaded = as_loaded
         self.shared: list[Any] = []
         self.is_setting_up = True
         self.globals = frame.f_globals
@@ -87,34 +85,15 @@ class Variables:
         self.shared = shared.among(memo, [*made_anew, *calculators])
         self.is_setting_up = False
 
-    def save(self) -> bytes:
-        deleted = sorted(self._first_names - {*self._frame.f_locals})
-        if deleted and _LOOKING & {*self._frame.f_code.co_names}:
-            raise ProgramError(f"a resume would bring `{deleted[0]}` back: set it to None instead")
-        self._dump(output := io.BytesIO())
-        return output.getvalue()
-
     def _dump(self, output: io.BytesIO) -> "_Pickler":
-        pickler = (_SharingPickler if self.shared else _Pickler)(output, self)
+        pickler = _Pickler(output, self)
         named = self.changed(self._frame, dict(self._frame.f_locals), is_place)
         roots = [*sorted(named.items()), *self.globals_of(self._frame.f_code, self.globals).items()]
-        pickler.dump((_random_states(), len(named), len(roots), len(self.shared)))
         for self._variable, value in roots:
             try:
                 pickler.dump((self._variable, value))
             except Exception as error:  # Each library has its own.
                 raise ProgramError(_UNSAVED.format(self._variable, error)) from None
-        try:
-            pickler.dump([*map(shared.contents_of, self.shared)])
-        except Exception as error:
-            raise ProgramError(f"what a calculator shares cannot be saved: {error}") from None
-        met = [each for _, each in pickler.memo.copy().values()] + self.shared
-        pickler.dump(sets := [(each, [*each]) for each in met if issubclass(type(each), set)])
-        _lay_out(sets)
-        names = self._environment.keys() | os.environ.keys()
-        found = {name: os.environ.get(name) for name in sorted(names)}
-        changed = {n: each for n, each in found.items() if each != self._environment.get(n)}
-        pickler.dump((Path.cwd() != self._folder and self.written.name_of(Path.cwd()), changed))
         return pickler
 
     def restore(self, saved: bytes) -> None:
@@ -126,7 +105,7 @@ class Variables:
         roots = [unpickler.load() for _ in range(count)]
         for each, contents in zip(self.shared, unpickler.load(), strict=True):
             shared.refill(each, contents)
-        _lay_out(unpickler.load())
+        lay_out(unpickler.load())
         folder, environment = unpickler.load()
         if folder:
             self.written.path_of(folder).mkdir(parents=True, exist_ok=True)
@@ -136,9 +115,7 @@ class Variables:
             if value is None:
                 del os.environ[name]
         self.globals.update(roots[own:])
-        self._frame.f_locals.update(dict(roots[:own]))
-        if sys.version_info < (3, 13):
-            ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(self._frame), 0)
+        set_locals(self._frame, dict(roots[:own]))
         _set_random_states(*states)
 
     def key_of(self, value: Any, kind: str = "") -> Key | None:
@@ -209,25 +186,15 @@ def _is_own(file: Any, home: Path) -> bool:
     return is_beside and not {"site-packages", "lockstep"} & {*Path(file).relative_to(home).parts}
 
 
-def _lay_out(sets: list[tuple[set[Any], list[Any]]]) -> None:
-    """A set's order depends on its past. So each save and each restore gives it the same one."""
-    for each, items in sets:
-        set.clear(each)
-        set.add(each, 0)
-        set.pop(each)  # It remembers where.
-        set.clear(each)
-        set.update(each, items)
-
-
 def is_place(value: Any) -> bool:
     """An absolute path may be another on each node."""
     return isinstance(value, str | Path) and os.fspath(value).startswith("/")
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, output: Any, variables: Variables, trial_of: Any = None) -> None:
+    def __init__(self, output: Any, variables: Variables) -> None:
         super().__init__(output, protocol=4)  # Later ones give arrays that cannot be resized.
-        self._variables, self._trial_of = variables, trial_of
+        self._variables = variables
 
     def reducer_override(self, value: Any) -> Any:
         variables, kind = self._variables, type(value)
@@ -237,12 +204,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _made, (variables.key_of(value),)
         if reduced := variables.reduce(value):
             return reduced
+        if isinstance(value, ctypes.Array):
+            return bytes, ()
         if kind is np.ndarray:
             return _as_view(value) or NotImplemented
-        if id(value) in variables.calculators and value is not self._trial_of:
-            return self._calculator(value)
-        if self._trial_of and kind.__module__.partition(".")[0] in _MODELS:
-            raise TypeError("it has a model")
+        if id(value) in variables.calculators:
+            return _made, (variables.key_of(value),)
         if isinstance(value, FunctionType | type | ModuleType):
             return self._own_code(value) or super().reducer_override(value)
         is_cached = kind is CACHED and self._is_own(value.__wrapped__)
@@ -268,19 +235,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         key, variables = self._variables.key_of(value), self._variables
         contents = variables.changed(value, vars(value), is_place) if key else {**vars(value)}
         return _shell, (key, type(value)), contents, None, None, _fill
-
-    def _calculator(self, value: Any) -> Reduced:
-        variables = self._variables
-        if not (variables.is_setting_up or self._trial_of):
-            try:
-                with open(os.devnull, "wb") as nowhere:  # noqa: PTH123
-                    if _is_plain(value):
-                        _Pickler(nowhere, variables, value).dump(value)
-                        return self._in_place(value)
-            except Exception:  # It has a process, a socket or compiled state.
-                pass
-            variables.made_anew.add(id(value))
-        return _made, (variables.key_of(value),)
 
     def _own_code(self, value: Any) -> Reduced | None:
         variables = self._variables
@@ -320,20 +274,24 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return _function, outline, contents, None, None, _fill_function
 
 
-class _SharingPickler(_Pickler):
-    """Python asks it about every object, which takes time."""
-
-    def __init__(self, output: Any, variables: Variables) -> None:
-        self._numbers = {id(each): number for number, each in enumerate(variables.shared)}
-        super().__init__(output, variables)
-
-    def persistent_id(self, value: Any) -> int | None:
-        return self._numbers.get(id(value))
-
-
 class _Unpickler(pickle.Unpickler):
     def persistent_load(self, number: int) -> Any:
         return _restoring.shared[number]
+
+    def find_class(self, module: str, name: str) -> Any:
+        moved = {f"lockstep.apps.drivers.{each}" for each in ("variables", "streams")}
+        return super().find_class(
+            module.replace("drivers", "drivers.earlier", module in moved), name
+        )
+
+
+def functions_in(member: Any) -> list[Any]:
+    """Of a class or a module."""
+    if isinstance(member, property):
+        return [member.fget, member.fset, member.fdel]
+    if isinstance(member, staticmethod | classmethod | CACHED):
+        return functions_in(member.__wrapped__)
+    return [member.func if isinstance(member, functools.cached_property) else member]
 
 
 def _is_plain(value: Any) -> bool:
@@ -372,11 +330,6 @@ def _contents_of(cells: Mapping[str, CellType]) -> Iterator[tuple[str, Any]]:
     for name, cell in cells.items():
         with contextlib.suppress(ValueError):  # It is empty.
             yield name, cell.cell_contents
-
-
-def _random_states() -> tuple[Any, ...]:
-    torch = sys.modules.get("torch")
-    return np.random.get_state(legacy=False), random.getstate(), torch and torch.get_rng_state()
 
 
 def _set_random_states(of_numpy: Any, of_python: Any, of_torch: Any) -> None:
