@@ -33,6 +33,10 @@ def leave_family() -> None:
         resource.setrlimit(_RLIMIT_LOCKS, (branch, family - 1))
 
 
+def has_left(pid: int, family: int) -> bool:
+    return marks_of(pid)[1] == family - 1
+
+
 def begin_branch(branch: int) -> None:
     with contextlib.suppress(ValueError):  # It is beyond the site's own limit.
         resource.setrlimit(_RLIMIT_LOCKS, (branch, resource.getrlimit(_RLIMIT_LOCKS)[1]))

@@ -13,7 +13,7 @@ import sys
 import termios
 import time
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 PARENT_VARIABLE = "LOCKSTEP_PARENT"
@@ -187,11 +187,16 @@ def threads_below(pid: int) -> Iterator[int]:
                     yield from threads_below(int(child))
 
 
-def signal_trees(pids: Iterable[int], number: int) -> None:
+def signal_trees(
+    pids: Iterable[int], number: int, is_spared: Callable[[int], bool] = lambda pid: False
+) -> None:
     """Signals some processes and all that they have started."""
     # None may act on another's death, such as on the end of its input.
     is_kill = number == signal.SIGKILL
-    _signal_all(stop_trees(pids) if is_kill else _threads_below_all(pids), number)
+    threads = stop_trees(pids) if is_kill else _threads_below_all(pids)
+    spared = {*filter(is_spared, threads)}
+    _signal_all((each for each in threads if each not in spared), number)
+    _signal_all(spared if is_kill else (), signal.SIGCONT)
 
 
 def stop_trees(pids: Iterable[int]) -> list[int]:

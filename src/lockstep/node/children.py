@@ -37,6 +37,10 @@ class Family:
             preexec_fn=lambda: syscalls.signal_after_parent(signal.SIGCONT),
         )
 
+    def is_apart(self, pid: int) -> bool:
+        """Whether a process has left it, to clean up after the others."""
+        return self.mark is not None and lineage.has_left(pid, self.mark)
+
     async def end(self, has_strays: bool) -> None:
         """The search for strays reads all of the machine's processes."""
         assert self._reaper.stdin is not None

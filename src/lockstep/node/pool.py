@@ -381,7 +381,8 @@ class Pool:
 
     async def _bury_server(self) -> None:
         has_strays = not (self._stopping and self._loaded)  # Or else the server leads to them all.
-        syscalls.signal_trees([self._server.pid], signal.SIGKILL)
+        is_spared = self._family.is_apart if self._family else lambda pid: False
+        syscalls.signal_trees([self._server.pid], signal.SIGKILL, is_spared)
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
         fate = self._describe_exit(await children.reap(self._server))
