@@ -249,3 +249,10 @@ def test_a_run_whose_submission_only_a_restored_ledger_knows_starts_without_a_re
     world.owners[RUN].resume()
     world.run_until(lambda: world.audit.records[RUN].phase is Phase.FINISHED)
     assert [each.error for each in world.audit.failures[RUN]] == []
+
+
+def test_a_node_that_hangs_while_it_loads_holds_no_start_up():
+    story = Story(steps=6)
+    story.hosts[1].load_s = 1e9
+    story.run_until(lambda: story.audit.published[RUN] == 5, limit_s=120)
+    assert "node-1" not in story.record.plan.owners

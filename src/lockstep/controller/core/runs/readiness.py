@@ -8,6 +8,7 @@ from lockstep.protocol.record import RunRecord
 from lockstep.words import few
 
 _GRACE_S = 2.0  # Most programs load within it, which spares a move. The others get none.
+_HUNG_S, _HUNG_FACTOR = 15.0, 8  # As for a task: beyond so many times the others' loading.
 _USUAL_STEP_S = 15.0  # For a leader that has measured none.
 
 
@@ -28,7 +29,10 @@ class Readiness:
         self._began_at: float | None = None
 
     def awaited(self, record: RunRecord, crew: Sequence[str], is_start: bool, now: float) -> str:
-        """Why no attempt should begin on the `ready` nodes yet, if so. A start waits for all."""
+        """Why no attempt should begin on the `ready` nodes yet, if so.
+
+        A start waits for all, unless some seem to hang while most have loaded the same program.
+        """
         if not crew:
             return "waiting for a node with cores"
         ready = [name for name in crew if can_work(name, record.id, self._membership)]
@@ -39,6 +43,10 @@ class Readiness:
                 self._planner.load_s = now - self._began_at
         self.ready = ready
         if len(ready) == len(crew) or (not is_start and self._suffice(record, crew, now)):
+            return ""
+        patience_s = _HUNG_S + _HUNG_FACTOR * (self._grew_at - self._began_at)
+        is_overdue = 2 * len(ready) >= len(crew) and now - self._grew_at > patience_s
+        if is_overdue and self._planner.fits(record, ready):
             return ""
         return f"loading the program on {few(sorted(set(crew).difference(ready)))}"
 
