@@ -271,7 +271,12 @@ def test_a_checkpoint_is_written_and_fails_while_silent_homes_have_a_kept_snapsh
             with pytest.raises(lockstep.LockstepError, match=r"is written, but .* step 0 .* may"):
                 run.checkpoint(saved, out)
             Checkpoint.find(saved).check()
-            assert Checkpoints(out, print).write(run).is_dir()  # A batch job goes on.
+            job = Checkpoints(out, print)  # The next job could not compute that step again.
+            with pytest.raises(lockstep.LockstepError, match=r"no checkpoint was .* step 0 .* may"):
+                job.write(run)
+            assert job.last_step < 0
+            shutil.copytree(saved, job.path, dirs_exist_ok=True)
+            assert job.write(run).is_dir()  # Once one has gone past it, a batch job goes on.
         assert run.checkpoint(saved, out).is_dir()
     check(out, [0])
 

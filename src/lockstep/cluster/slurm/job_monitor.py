@@ -109,9 +109,7 @@ class JobMonitor:
             self._state.note_progress(status.record)
             if progress.written != written:
                 written, moved_at = progress.written, now
-            if (recovering or progress.trouble) and now - max(
-                moved_at, inquired_at
-            ) > INQUIRE_AFTER_S:
+            if recovering and now - max(moved_at, inquired_at) > INQUIRE_AFTER_S:
                 self._give_up_hosts()
                 inquired_at = time.monotonic()
             if status.alone and over.is_set():  # The checkpoint copies its saved steps.

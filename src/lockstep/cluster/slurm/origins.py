@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from lockstep.client import checkpoint, continuing, rewind
+from lockstep.client import checkpoint, continuing, results_first, rewind, verdicts
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
@@ -43,8 +43,8 @@ class Checkpoints:
     def write(self, run: Run, pause: bool = True) -> Path:
         self._set_damaged_aside()
         try:
-            path = run.write_checkpoint(self.path, self.out, pause, self._hand_on_spares)
-        except checkpoint.LeftBehind as error:  # The job's own fetch reports that.
+            path = run.write_checkpoint(self.path, self.out, pause, self._get_ready)
+        except checkpoint.LeftBehind as error:  # An earlier checkpoint has gone past that.
             path = error.path
         checkpoint.keep_newest(self.path, KEPT, run.status().record)
         return path
@@ -107,7 +107,11 @@ class Checkpoints:
         self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
         return run, None, unused
 
-    def _hand_on_spares(self, leader: Leader, record: RunRecord, step: int) -> None:
+    def _get_ready(self, leader: Leader, record: RunRecord, step: int) -> None:
+        """The next job must be able to redo a step of which only silent hosts may have all."""
+        for lack in filter(verdicts.may_be_on_nodes, results_first.lacks_through(self.out, step)):
+            if max(self.last_step + 1, record.first_result) <= min(lack.steps[-1], step):
+                raise LockstepError(f"no checkpoint was written, since {lack.text}")
         earlier = [each for each in map(step_of, checkpoint.saved_in(self.path)) if each < step]
         self._spares.hand_on(leader, record, step, earlier)
 
