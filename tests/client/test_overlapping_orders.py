@@ -7,6 +7,7 @@ import pytest
 import lockstep
 from lockstep.client import resuming
 from lockstep.client.leader import Leader
+from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import client as ask
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase
@@ -86,3 +87,50 @@ def test_a_repeated_drain_undoes_no_later_undo(cluster, monkeypatch):
     nodes = leader.survey().nodes
     leader.call(undo)
     assert [each.state for each in nodes] == ["up", "up"]
+
+
+def test_a_run_goes_on_while_its_new_program_is_uploaded(cluster, tmp_path, monkeypatch):
+    run, upload, phases = at_gate(cluster, tmp_path, 5), VaultClient.upload_bundle, []
+
+    def uploading(*arguments):
+        phases.append(run.status().record.phase)  # As a client's death would leave it.
+        upload(*arguments)
+
+    monkeypatch.setattr(VaultClient, "upload_bundle", uploading)
+    assert run.resume(model(tmp_path, 2, 7, gated=3)).record.spec.steps == 7
+    assert phases == [Phase.RUNNING] * 2
+
+
+@pytest.mark.parametrize(
+    ("stop", "before"),
+    [(None, None), ("cancel", ask.Cancel), ("pause", ask.Cancel)],
+)
+def test_an_interrupted_resume_takes_back_only_its_own_cancel(
+    cluster, tmp_path, monkeypatch, stop, before
+):
+    run = at_gate(cluster, tmp_path, 5)
+    orders = {"cancel": run.cancel, "pause": lambda: run.pause(wait=False), None: lambda: None}
+
+    def interrupt():
+        if before is ask.Resume:
+            orders[stop]()
+        raise KeyboardInterrupt
+
+    def at_cancel():
+        if before is ask.Cancel:
+            orders[stop]()
+        meanwhile(monkeypatch, ask.Resume, interrupt)
+
+    meanwhile(monkeypatch, ask.Cancel, at_cancel)
+    with pytest.raises(KeyboardInterrupt):
+        run.resume(model(tmp_path, 2, 7, gated=3))
+    record = run.status().record
+    assert (record.phase.stopped, record.spec.steps) == (bool(stop), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change takes two orders")
+def test_no_death_of_a_resume_leaves_its_run_cancelled(cluster, tmp_path, monkeypatch):
+    run, phases = at_gate(cluster, tmp_path, 5), []
+    meanwhile(monkeypatch, ask.Resume, lambda: phases.append(run.status().record.phase))
+    run.resume(model(tmp_path, 2, 7, gated=3))
+    assert phases == [Phase.RUNNING]

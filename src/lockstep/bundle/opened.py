@@ -27,19 +27,26 @@ def noting_inputs() -> Iterator[None]:
     So a resume notices that it has changed, and it travels to the same place beside the program.
     Installed packages, the system's files, and caches in hidden or temporary folders are left out.
     """
-    _install_hook()
-    opened: dict[Path, bool] = {}
-    _watching.append(opened)
-    try:
+    with watching() as opened:
         yield
-    finally:
-        _watching.pop()
     folder, named = loading.origin.folder, {*loading.inputs().values()}
     for path, only_read in sorted(opened.items()):
         if only_read and path.resolve() not in named and _is_users_data(path, folder):
             name = path.relative_to(folder) if path.is_relative_to(folder) else path
             if not filecmp.cmp(path, loading.input_file(name), shallow=False):
                 raise ProgramError(f"{path} has changed since the run was submitted")
+
+
+@contextmanager
+def watching() -> Iterator[dict[Path, bool]]:
+    """By each file that Python opens meanwhile, whether it was only read."""
+    _install_hook()
+    opened: dict[Path, bool] = {}
+    _watching.append(opened)
+    try:
+        yield opened
+    finally:
+        _watching.pop()
 
 
 def _is_users_data(path: Path, folder: Path) -> bool:
@@ -59,6 +66,7 @@ def _install_hook() -> None:
         if _watching and event == "open" and not isinstance(arguments[0], int):
             path = Path(os.path.abspath(os.fsdecode(arguments[0])))  # noqa: PTH100
             reads = arguments[2] & os.O_ACCMODE == os.O_RDONLY
-            _watching[-1][path] = reads and _watching[-1].get(path, True)
+            for opened in _watching:
+                opened[path] = reads and opened.get(path, True)
 
     sys.addaudithook(hook)

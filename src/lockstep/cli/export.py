@@ -34,4 +34,4 @@ def export(out: Path, file: Path, step: int | None) -> None:
             "It comes when the run ends or is stopped in good order.",
             err=True,
         )
-    doubts.require_none_in(snapshot.path, snapshot.step)
+    doubts.require_none_in(snapshot.path)

@@ -55,7 +55,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
             click.echo(f"Wrote {path}")
         elif name.rpartition(".")[2] != "step":
             click.echo(f"{name}: {json.dumps(value)}")
-    doubts.require_none_in(source, step)
+    doubts.require_none_in(source)
 
 
 def _suffix(name: str, data: bytes) -> str:

@@ -15,13 +15,13 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.bundle import leftovers, loading, reloading, sealing, seeds
+from lockstep.bundle import leftovers, loading, opened, reloading, sealing, seeds
 from lockstep.bundle.factory import Factory
 from lockstep.bundle.imports import Imports
 from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.client.steering import tables_from
-from lockstep.errors import Ended, LockstepError, ProgramError
+from lockstep.errors import Ended, LockstepError, ProgramError, RunFailed
 from lockstep.linux.cpus import memory_bytes
 from lockstep.model import context, symbols, tracebacks
 from lockstep.model.gang import Gang
@@ -29,12 +29,13 @@ from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
-from lockstep.output import joining, pending, program_files, snapshots
+from lockstep.output import doubts, joining, pending, program_files, snapshots
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import Manifest
+from lockstep.protocol.doubts import spoilt
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side, split_written
 from lockstep.protocol.knots import held_in_knots
 from lockstep.protocol.record import Key, Kind, Phase, steps_if_ended_by
@@ -96,7 +97,8 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
                 f"{out} belongs to run {output.provenance.run}, which may have saved steps to "
                 "go on from: choose another output folder, or leave out --out"
             )
-        program = loading.load(path)
+        with opened.watching() as read:
+            program = loading.load(path)
         output.move_aside(0)  # Files that an earlier run left without their lines.
         identity = {str(name): str(value) for name, value in program.identity.items()}
         output.claim(
@@ -111,6 +113,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
             )
         )
         _keep_sources(path, out)
+        doubts.inherit(out, doubts.inherited({*read, *loading.inputs().values()}))
         stack.enter_context(_noting_failure(output))
         stack.callback(pending.Presence(out).close)
         program.check()
@@ -140,6 +143,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
             if program.keep_last:
                 keep(result)
             output.claim(structs.replace(output.provenance, steps=output.next_step))
+    doubts.require_none(out)
 
 
 def _keep_sources(path: Path, out: Path) -> None:
@@ -185,7 +189,9 @@ def inline_results(
         yield from _Runner(source, False, steering).results(with_files)
         return
     path = Path(loading.PICKLE_NAME if isinstance(source, Factory) else source)
-    program = source.load() if isinstance(source, Factory) else loading.load(path)
+    with opened.watching() as read:
+        program = source.load() if isinstance(source, Factory) else loading.load(path)
+    error = spoilt(doubts.inherited({*read, *loading.inputs().values()}))
     program.check()
     results = _Runner(program, True, steering).results(with_files)
     path, origin = path.resolve(), loading.origin
@@ -194,6 +200,8 @@ def inline_results(
             with reloading.set_aside(path, origin.folder):
                 yield result  # The caller may run another file before it asks for the next.
             loading.origin = origin
+    if error:
+        raise RunFailed(error)
 
 
 class _Runner(context.Context):

@@ -89,8 +89,8 @@ class Leader:
         if isinstance(request, Drain):
             known = _expect(self.call(Survey(request.node)), ClusterStatus)
             request = msgspec.structs.replace(request, after=known.orders_about_node)
-        if isinstance(request, Pause | Cancel | Resume | Drain):
-            request = msgspec.structs.replace(request, ticket=secrets.token_bytes(len(NO_TICKET)))
+        if isinstance(request, Pause | Cancel | Resume | Drain) and request.ticket == NO_TICKET:
+            request = msgspec.structs.replace(request, ticket=new_ticket())
         channel, reply = self._race(request)
         channel.close()
         return reply
@@ -118,6 +118,10 @@ class Leader:
                 if self._say is None:
                     raise
                 self._say(str(error))
+
+
+def new_ticket() -> bytes:
+    return secrets.token_bytes(len(NO_TICKET))
 
 
 def warn_of_wait(why: str) -> None:

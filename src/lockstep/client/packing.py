@@ -36,7 +36,9 @@ from lockstep.client import rank_count
 from lockstep.client.rank_count import Offer
 from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.net.checked_files import file_digest
+from lockstep.output import doubts
 from lockstep.output.file_errors import own_errors
+from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import RunSpec
@@ -66,6 +68,7 @@ class Packed:
     name: str
     file: OpenFile  # It may be far larger than memory.
     sources: dict[str, Path] = field(default_factory=dict, compare=False)  # Of what a child packed.
+    doubts: list[Doubt] = field(default_factory=list, compare=False)  # About the files it read.
 
     def chunks(self) -> Iterator[bytes]:
         with Path(self.file).open("rb") as file:
@@ -140,8 +143,8 @@ class Packed:
         """The bundle that takes the place of `before`, which the nodes will then delete."""
         is_same = (self.manifest, self._executables()) == (before.manifest, before._executables())
         if is_same and self.from_file and not before.is_foreign:
-            return before
-        packed = Packed(self.name, OpenFile())
+            return Packed(before.name, before.file, before.sources, self.doubts)
+        packed = Packed(self.name, OpenFile(), doubts=self.doubts)
         shutil.copyfile(self.file, packed.file)
         with zipfile.ZipFile(packed.file, "a") as archive:
             archive.writestr(zipfile.ZipInfo(EARLIER_NAME), msgspec.json.encode(before.manifests))
@@ -306,7 +309,7 @@ def capture(source: "Source | Captured") -> Captured:
         return path
     if callable(source):
         return factory_of(source)
-    from lockstep.bundle import factory, objects  # They import NumPy.
+    from lockstep.bundle import factory, objects, opened  # They import NumPy.
     from lockstep.model import program
 
     if isinstance(source, factory.Factory):
@@ -314,8 +317,9 @@ def capture(source: "Source | Captured") -> Captured:
     if not isinstance(source, program.Program):
         raise ProgramError(f"a program is a lockstep.Program, a factory or a path: {source!r}")
     packed = Packed(_name_of(getattr(source.simulate, "main", source.simulate)), OpenFile())
-    with Path(packed.file).open("wb") as output:
+    with Path(packed.file).open("wb") as output, opened.watching() as read:
         objects.pack(source, output)
+    packed.doubts[:] = doubts.inherited(read)
     return packed
 
 
@@ -360,7 +364,9 @@ def packing(
                 raise ProgramError(Path(packed.file).read_text("utf-8", errors="replace"))
             if code != 0 or not Path(packed.file).stat().st_size:
                 raise ProgramError(f"loading {path} ended its process, with status {code}")
-            packed.sources.update(pickle.loads(Path(exchange).read_bytes()))
+            sources, inherited = pickle.loads(Path(exchange).read_bytes())
+            packed.sources.update(sources)
+            packed.doubts[:] = inherited
             return packed
 
         try:
@@ -372,17 +378,19 @@ def packing(
 def _child() -> int:
     with os.fdopen(os.dup(1), "r+b") as output, os.fdopen(os.dup(0), "r+b") as exchange:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
-        from lockstep.bundle import parameters
+        from lockstep.bundle import opened, parameters
         from lockstep.bundle.bundle import add_what_goes_along, pack_file
 
         source, earlier, rank_count.offer, variables.of_submitter, parameters.given = pickle.load(
             exchange
         )
         try:
-            if isinstance(source, Path):
-                contents = pack_file(source, output, earlier)
-            else:
-                contents = source.pack(output, earlier)
+            with opened.watching() as read:
+                if isinstance(source, Path):
+                    contents = pack_file(source, output, earlier)
+                else:
+                    contents = source.pack(output, earlier)
+            inherited = doubts.inherited(read)
             if rank_count.offer.is_remote:
                 add_what_goes_along(output)
         except LockstepError as error:
@@ -390,7 +398,8 @@ def _child() -> int:
             output.write(str(error).encode(errors="replace"))
             return _REFUSED
         exchange.truncate(exchange.seek(0))
-        pickle.dump({name: path.absolute() for name, path in contents.files.items()}, exchange)
+        sources = {name: path.absolute() for name, path in contents.files.items()}
+        pickle.dump((sources, inherited), exchange)
     return 0
 
 

@@ -410,8 +410,10 @@ class Run:
         """The steps of `Cluster.submit`, for a program that is already packed."""
         copies = origin.copies() if origin else []
         submit = ask.Submit(self.id, spec, origin.head.origin if origin else None, is_new)
-        if origin:
-            submit = structs.replace(submit, doubts=origin.doubts(self._leader))
+        inherited = origin.doubts(self._leader) if origin else ()
+        if not any(each.made_of for each in inherited):
+            inherited += (*packed.doubts,)
+        submit = structs.replace(submit, doubts=inherited)
         stores.upload(self._leader, self._leader.ask(submit), packed, copies, is_new)
         return self._leader.ask(ask.Resume(self.id, topology=packed.topology, first=True))
 

@@ -9,7 +9,7 @@ from msgspec import structs
 
 from lockstep.client import continuing, stores
 from lockstep.client.continuing import Verdict
-from lockstep.client.leader import Leader, Unreachable
+from lockstep.client.leader import Leader, Unreachable, new_ticket
 from lockstep.client.packing import Packed, Source, pack
 from lockstep.client.rank_count import Offer
 from lockstep.client.steering import check as check_steering
@@ -48,12 +48,15 @@ class Resumption:
         chosen, packed = Policy.parse(policy) if policy else None, None
         if program is not None:
             packed = self._next_program(program, record, accept_changed_inputs)
-        # Packing takes time, in which someone else may have stopped, resumed or changed the run.
+        # A run that goes on does so until the upload is over, since this process may die in it.
+        keepers = self._upload_beside(packed) if packed and not record.phase.stopped else None
+        # All that takes time, in which someone else may have stopped, resumed or changed the run.
         found = self._leader.ask(ask.Inspect(self._id, to_change=True)).record
         was_under_way, halted = not found.phase.stopped, None
+        cancel = ask.Cancel(self._id, to_change=True, ticket=new_ticket())
         try:
             # Whatever the record shows, since a later one may have another program or policy.
-            halted = self._leader.ask(ask.Cancel(self._id, to_change=True)).record
+            halted = self._leader.ask(cancel).record
             was_under_way |= halted.obeyed.resumed != found.obeyed.resumed
             was_under_way &= halted.phase is Phase.CANCELLED
             old = halted.spec
@@ -63,9 +66,8 @@ class Resumption:
                 spec = packed.spec(**{name: getattr(spec, name) for name in kept})
                 spec = structs.replace(spec, name=old.name)
             bundle = record.spec.bundle if packed else old.bundle  # It was checked against that.
-            return self._go_on(
-                halted, packed, ask.Resume(self._id, spec, replaces=(bundle, old.policy))
-            )
+            order = ask.Resume(self._id, spec, replaces=(bundle, old.policy))
+            return self._go_on(halted, packed, order, is_uploaded=keepers == halted.keepers)
         except BaseException as error:
             is_refusal = isinstance(error, LockstepError) and not isinstance(error, Unreachable)
             leader = self._leader if is_refusal else Leader(self._leader.access, _UNDO_S)
@@ -74,8 +76,18 @@ class Resumption:
                 with suppress(LockstepError):
                     now = leader.ask(ask.Inspect(self._id)).record
                     if halted is None or now.obeyed.resumed <= halted.obeyed.resumed:
-                        leader.ask(ask.Resume(self._id))
+                        own = dict(now.tickets).get(cancel.ticket, found.obeyed.cancelled)
+                        leader.ask(ask.Resume(self._id, undoes=own))
             raise
+
+    def _upload_beside(self, packed: Packed) -> tuple[str, ...] | None:
+        """Returns the keepers that have it. Only a stopped run gets others in place of bad ones."""
+        try:
+            return stores.upload(self._leader, self._leader.ask(ask.Prepare(self._id)), packed)
+        except Unreachable:
+            raise
+        except LockstepError:
+            return None
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         if not (record := self._status().record).phase.stopped:
@@ -85,11 +97,14 @@ class Resumption:
     def _status(self) -> RunStatus:
         return self._leader.ask(ask.Inspect(self._id))
 
-    def _go_on(self, record: RunRecord, packed: Packed | None, order: ask.Resume) -> RunStatus:
+    def _go_on(
+        self, record: RunRecord, packed: Packed | None, order: ask.Resume, is_uploaded: bool = False
+    ) -> RunStatus:
         if packed:
             warn_of_steering(record)
-            stores.upload(self._leader, self._leader.ask(ask.Prepare(self._id)), packed)
-            order = structs.replace(order, topology=packed.topology)
+            if not is_uploaded:
+                stores.upload(self._leader, self._leader.ask(ask.Prepare(self._id)), packed)
+            order = structs.replace(order, topology=packed.topology, doubts=(*packed.doubts,))
         return self._leader.ask(order)
 
     def _resume_unchanged(self, record: RunRecord) -> RunStatus:

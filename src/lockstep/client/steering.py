@@ -44,7 +44,7 @@ def change_of(step: int, settings: Mapping[str, Any]) -> Change:
 
 
 def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
-    """With the text of each file here whose function it names, unless the run has that text."""
+    """With the text of each file here whose function it names, unless the analysis has it."""
     table, sent = json.loads(change.settings), {}
     had = settings_of(in_force(earlier, change.step)).get(SENT, {})
     named = _files_named_in(table)
@@ -54,7 +54,9 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
         own, text = _own_text(packed, name), _text_here(name)
         _require_modules(name, text, packed)
         entry = {"text": text, "replaces": _digest_of(own)}
-        if had.get(name) != entry and (name in had or text != (own or "")):
+        # An analysis lets its own files change, and knows nothing of the others.
+        has_other_use = own is not None and not packed.manifest.inputs[name].may_change
+        if had.get(name) != entry and (name in had or text != (own or "") or has_other_use):
             sent[name] = entry
         for later in sorted({each.step for each in earlier if each.step > change.step}):
             then = settings_of(in_force((*earlier, _sending(change, sent)), later))

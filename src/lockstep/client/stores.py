@@ -66,8 +66,8 @@ def upload(
     packed: Packed,
     copies: Sequence[Path] = (),
     is_new: bool = False,
-) -> None:
-    """Returns once two keepers have everything. A keeper that fails is replaced."""
+) -> tuple[str, ...]:
+    """Returns two keepers, once they have everything. A keeper that fails is replaced."""
     run = status.record.id
     served: set[Member] = set()
     refusals = Counter[str]()
@@ -97,7 +97,7 @@ def upload(
         if len(served.intersection(keepers)) >= 2:
             status = leader.ask(Prepare(run, is_new))  # A keeper may have been drained meanwhile.
             if {each.name for each in served}.issuperset(status.record.keepers):
-                return
+                return status.record.keepers
             continue
         deadline = deadline or time.monotonic() + PATIENCE_S
         if time.monotonic() > deadline:

@@ -9,7 +9,6 @@ has its lines: whoever next opens OUT finishes the move, so two trajectories nev
 import contextlib
 import itertools
 import os
-import re
 import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -24,7 +23,6 @@ from lockstep.output.folder import Provenance, Seal
 from lockstep.output.table import Table
 
 DRAFT = f"{folder.HIDDEN}/superseded"
-_STEP_OF_FILE = re.compile(r".*-(\d{6,})(\.\w+)+")
 
 
 @dataclass(frozen=True)
@@ -107,7 +105,9 @@ def finish(out: Path) -> Aside | None:
 def _files_from(out: Path, name: str, first: int) -> dict[Path, int]:
     """Those in one of the folders of files, with their steps."""
     ours = "step-*" if name == folder.SNAPSHOTS else "*"
-    numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours))
+    numbered = (
+        (path, folder.STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours)
+    )
     return {path: int(step[1]) for path, step in numbered if step and int(step[1]) >= first}
 
 

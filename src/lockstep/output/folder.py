@@ -60,6 +60,7 @@ INLINE_RUN = "inline"  # The id of every run without a cluster.
 
 _READ_BYTES = 1 << 16
 
+STEP_OF_FILE = re.compile(r".*-(\d{6,})(\.\w+)+")
 FILE_NAME = re.compile(r"(frames|files)/\w[\w .-]*")
 
 

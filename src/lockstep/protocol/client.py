@@ -41,7 +41,7 @@ class Submit(Message, frozen=True):
     spec: RunSpec
     origin: Origin | None = None
     is_new: bool = False  # The client has made up the id, and has sent no `Resume` for it.
-    doubts: tuple[Doubt, ...] = ()  # About the steps that led to the origin.
+    doubts: tuple[Doubt, ...] = ()  # About the steps that led to the origin, or to its inputs.
 
 
 class Prepare(Message, frozen=True):
@@ -62,6 +62,8 @@ class Resume(Message, frozen=True):
     to_publish: bool = False  # The run pauses again once it has published what it has saved.
     replaces: tuple[bytes, Policy] | None = None  # The bundle and policy that `spec` is made from.
     ticket: bytes = NO_TICKET
+    doubts: tuple[Doubt, ...] = ()  # About the inputs of its new program.
+    undoes: int | None = None  # The version of a cancel. It is refused after any other stop.
 
 
 class Pause(Message, frozen=True):

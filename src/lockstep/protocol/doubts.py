@@ -13,8 +13,11 @@ class Doubt(Struct, frozen=True):
     outvoted: bool  # Otherwise they differ from each other, and nothing says who is right.
     first: int
     last: int | None = None  # Once the run has gone on without them.
+    made_of: str = ""  # A file that another run has made, if the doubt is about that.
 
     def __str__(self) -> str:
+        if self.made_of:
+            return f"in doubt: all steps, since the run has read {self.made_of}, which is in doubt"
         steps = span(range(self.first, (self.last or 0) + 1))
         steps = f"the steps from {self.first} on" if self.last is None else steps
         if self.outvoted:

@@ -216,6 +216,7 @@ def complete_summary(
     )
     if verdict is not Verdict.COMPLETE or not is_summed_up:
         return None
+    doubts.inherit(output.path, packed.doubts)
     doubts.require_none(output.path)
     output.table.catch_up()
     lacks = lacking.of(output.path)

@@ -11,6 +11,7 @@ from lockstep.protocol.control import Fatal
 from lockstep.protocol.doubts import through
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology, unpack_indices
+from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
     PARTITIONS_MAX,
@@ -38,7 +39,7 @@ def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRec
         phase=Phase.UPLOADING,
     )
     if (origin := request.origin) is None:
-        return record
+        return structs.replace(record, doubts=request.doubts)
     return structs.replace(
         record,
         saved=origin.step,
@@ -78,10 +79,14 @@ def apply(request: client.Request, record: RunRecord) -> RunRecord | str:
     match request:
         case client.Resume() if _is_outdated(request, record.spec):
             return f"run {record.id} got another program or policy meanwhile, and keeps that"
+        case client.Resume(undoes=int(version)) if _was_stopped_besides(version, record.obeyed):
+            return f"run {record.id} was stopped by another order"
         case client.Resume():
             resumed = _resume(record, (request.spec or record.spec).after(record.spec))
             if isinstance(resumed, str) or resumed is record:
                 return resumed
+            if request.doubts and not any(each.made_of for each in resumed.doubts):
+                resumed = structs.replace(resumed, doubts=(*resumed.doubts, *request.doubts))
             if request.to_publish:  # The recovery adds the steps that only the disks know of.
                 resumed = structs.replace(resumed, stop_after=resumed.reach)
             if request.topology is None:
@@ -132,6 +137,10 @@ def give_up(error: str, record: RunRecord) -> RunRecord:
     """An earlier error is the likelier cause, unless results that it let through are lost."""
     first = record.error if record.published + 1 not in record.pledged else ""
     return structs.replace(record, phase=Phase.FAILED, error=first or error)
+
+
+def _was_stopped_besides(cancel: int, obeyed: RunOrders) -> bool:
+    return obeyed.cancelled > cancel or obeyed.paused > obeyed.resumed
 
 
 def _is_outdated(resume: client.Resume, now: RunSpec) -> bool:
