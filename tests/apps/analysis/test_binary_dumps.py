@@ -43,8 +43,11 @@ def test_ovito_and_ase_read_it(dumps, tmp_path):
     assert (binary.particles["Periodic Image"][:] == dumps[:, 8:]).all()
     assert (binary.cell[:] == text.cell[:]).all() and binary.cell.pbc == text.cell.pbc
     assert binary.attributes["Timestep"] == text.attributes["Timestep"]
-    read = ase.io.read(tmp_path / "a.bin", format="lammps-dump-binary")
-    assert (read.positions == dumps[:, 2:5]).all()
+    with pytest.raises(ValueError, match="columns"):  # It would take the image flags for forces.
+        ase.io.read(tmp_path / "a.bin", format="lammps-dump-binary")
+    names = ["id", "type", "x", "y", "z", "vx", "vy", "vz", "ix", "iy", "iz", "proc"]
+    read = ase.io.read(tmp_path / "a.bin", format="lammps-dump-binary", colnames=names)
+    assert (read.positions == dumps[:, 2:5]).all() and read.calc is None
 
 
 def test_lammps_reads_it(dumps, tmp_path):

@@ -3,17 +3,22 @@
 import itertools
 import json
 import shutil
+import tomllib
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
 import lockstep
 from lockstep.apps.atoms.history import NO_FLIPS, History
-from lockstep.apps.dump import program
+from lockstep.apps.dump import program, series
 from lockstep.apps.lammps.system.boxes import BoxWatch
 from lockstep.cli import main
+from lockstep.client import steering
+from lockstep.client.inline import inline_results
 from lockstep.client.packing import pack
-from lockstep.output import folder
+from lockstep.output import doubts, folder
+from lockstep.protocol.doubts import Doubt
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -196,3 +201,77 @@ def test_a_replica_s_ranks_are_analysed_again_but_not_followed_through_new_ids(t
         again(tmp_path, "out", f"replica = 1\n{table}msd = true")
     later = again(tmp_path, "out/snapshots/step-00000[23].snapshot", f"replica = 1\n{table}")
     assert later[0]["msd"] == 0 < later[1]["msd"]
+
+
+def test_a_run_s_dumps_get_its_units_and_times_and_no_other_program_s_dt(tmp_path):
+    table = "[analysis]\nwidth = 200\nheight = 100\ndump_every = 1\n"
+    top = MD.replace('units = "lj"\n', "dt = 0.001\n")
+    stages = "[[stages]]\nsteps = 1\n[[stages]]\nsteps = 1\ndt = 0.004\n"
+    inline(file := write(tmp_path, "md.toml", f"{top}{stages}{table}"), tmp_path / "out")
+    shutil.copytree(tmp_path / "out/files", tmp_path / "copy/files")
+
+    def moments(place, more):
+        run_file = tomllib.loads(more + file.read_text())
+        pattern = str(tmp_path / place / "files/dump-*")
+        dump = program._Dump(series.find(pattern), program._settings_in(run_file, pattern))
+        return [(now.time, now.system.dt, now.system.units) for now in map(dump.moment, (0, 1))]
+
+    assert moments("out", "") == [(pytest.approx(time), 0, "lj") for time in (0.02, 0.1)]
+    assert moments("copy", 'units = "lj"\n') == [(None, 0, "lj")] * 2
+
+
+ASKING = 'def asks(ids):\n    return {"keep_snapshots": True, "run_ended": True}\n'
+
+
+@pytest.mark.parametrize("past", ["out", "out/files/dump-*"])
+def test_what_a_function_asks_of_a_live_run_is_only_a_value(kept, past):
+    write(kept, "asking.py", ASKING)
+    found = again(kept, past, "[analysis]\nframe_every = 0\nmeasure = 'asking.py:asks'")
+    assert [(each["asked_to_keep"], each["asked_to_end"]) for each in found] == [(True, True)] * 3
+
+
+def test_a_snapshot_that_has_yet_to_come_is_not_left_out(kept, tmp_path):
+    shutil.copytree(kept / "out", tmp_path / "out")
+    (path := tmp_path / "out/snapshots/step-000002.snapshot").rename(path.with_suffix(".pending"))
+    with pytest.raises(lockstep.LockstepError, match="step 2 has yet to be fetched"):
+        again(tmp_path, "out")
+
+
+def test_all_that_is_made_of_a_step_in_doubt_inherits_the_doubt(kept, tmp_path):
+    shutil.copytree(kept / "out", past := tmp_path / "past")
+    quiet = "[analysis]\nframe_every = 0\n"
+    file, out = write(tmp_path, "table.toml", quiet), tmp_path / "again"
+    lockstep.analyse(past, file, out=out, **SMALL).wait()
+    doubt = Doubt(("node",), "force", True, 3, 4)
+    (past / doubts.DOUBTS).write_bytes(msgspec.json.encode({"run": [doubt]}))
+    for each in out, tmp_path / "new":
+        with pytest.raises(lockstep.RunFailed, match=r"in doubt: all steps.*step-000004"):
+            lockstep.analyse(past, file, out=each, **SMALL).wait()
+        assert lockstep.verify(each).steps == 3 and lockstep.verify(each).doubts
+    assert len(again(tmp_path, "past/files/dump-00000[02]*", quiet)) == 2
+    with pytest.raises(lockstep.RunFailed, match="dump-000004"):
+        again(tmp_path, "past/files/dump-*", quiet)
+    words = ["render", str(past / "files/dump-000004.lammpstrj"), str(file), "-o", str(tmp_path)]
+    assert "in doubt: steps 3 to 4" in CliRunner().invoke(main, words).stderr
+
+    branch = 'app = "md"\nsteps = {}\ninput = "past/snapshots/step-00000{}.snapshot"\n' + quiet
+    assert not pack(write(tmp_path, "branch.toml", branch.format(1, 2))).doubts
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(write(tmp_path, "branch.toml", branch.format(1, 4)))
+        with pytest.raises(lockstep.RunFailed, match="in doubt: all steps"):
+            run.wait()
+        saved = run.checkpoint(tmp_path / "saved")
+        shutil.rmtree(past)
+        file = write(tmp_path, "branch.toml", branch.format(2, 4))
+        with pytest.raises(lockstep.RunFailed, match="in doubt: all steps"):
+            lockstep.connect().submit(file, checkpoint=saved).wait()
+
+
+def test_a_function_is_steered_from_the_file_of_the_force(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write(tmp_path, "mine.py", f"def soft(r):\n    return 1 / r**4, 4 / r**5\n\n{MINE}")
+    rest = 'steps = 2\nforce = "mine.py:soft"\ncutoff = 2.0\n[analysis]\nframe_every = 0\n'
+    packed = pack(file := write(tmp_path, "md.toml", MD + rest))
+    change = steering.with_files(steering.change_of(1, {"total": "mine.py:fastest"}), packed, ())
+    steering.check(packed, (change,), 1)
+    assert [b"fastest" in each.line for each in inline_results(file, (change,))] == [False, True]

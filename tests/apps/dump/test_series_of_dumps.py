@@ -89,3 +89,27 @@ def test_lammps_s_binary_dump_gives_what_its_text_series_gives(tmp_path, monkeyp
 def test_a_pattern_without_a_match_is_named(tmp_path):
     with pytest.raises(lockstep.ProgramError, match=r"no file matches input = 'b\*'"):
         next(iter(lockstep.run_inline(again(tmp_path, "b*"))))
+
+
+def frame(timestep, ids):
+    rows = "".join(f"{n} 1 {n % 4 * 1.2} {n // 4 * 1.2} 1\n" for n in ids)
+    head = f"ITEM: TIMESTEP\n{timestep}\nITEM: NUMBER OF ATOMS\n{len(ids)}\n"
+    return head + "ITEM: BOX BOUNDS pp pp pp\n" + "0 9\n" * 3 + f"ITEM: ATOMS id type x y z\n{rows}"
+
+
+@pytest.mark.parametrize("other", [range(9, 17), range(0)])
+@pytest.mark.parametrize("name", ["dump.{time}.{rank}", "dump.{rank}.{time}", "dump.{rank}"])
+def test_the_parts_of_a_frame_are_not_taken_for_frames(name, other, tmp_path):
+    for time in 0, 100:
+        for rank, ids in enumerate([range(1, 9), other]):
+            with (tmp_path / name.format(time=time, rank=rank)).open("a") as file:
+                file.write(frame(time, ids))
+    with pytest.raises(lockstep.ProgramError, match="are parts of the frame of timestep 0"):
+        next(lockstep.run_inline(again(tmp_path, "dump.*")))
+
+
+def test_a_frame_may_come_again_in_the_next_file(tmp_path):
+    for number, times in enumerate([(0, 100), (100, 200)]):
+        (tmp_path / f"dump.{number}").write_text("".join(frame(n, range(1, 9)) for n in times))
+    found = lockstep.run_inline(again(tmp_path, "dump.*"))
+    assert [each["timestep"] for each in found] == [0, 100, 100, 200]

@@ -7,6 +7,9 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
+from lockstep.apps.lammps import exporting
+from lockstep.apps.md.timestep.staging import Staging
+from lockstep.client.inline import write_inline
 from tests.apps.lammps import comparing
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
@@ -30,10 +33,11 @@ def results_in(out):
     return [*map(json.loads, (out / "results.jsonl").read_text().splitlines())]
 
 
-def run(folder, script, **keys):
+def run(folder, script, table="", **keys):
     (folder / "in.test").write_text(script.replace("; ", "\n") + "\n")
     lines = ['app = "lammps"', 'input = "in.test"', "timesteps_per_step = 10", "keep_every = 1"]
     lines += [*(f"{key} = {value}" for key, value in keys.items()), "[analysis]\nframe_every = 0"]
+    lines.append(table)
     (folder / "run.toml").write_text("\n".join(lines))
     list(lockstep.run(folder / "run.toml", out=folder / "out", **CLUSTER))
     return results_in(folder / "out")
@@ -124,3 +128,36 @@ def test_other_edits_are_refused(tmp_path):
         with pytest.raises(lockstep.LockstepError, match=why):
             run(tmp_path, f"{start}; {lines}")
     assert len(run(tmp_path, f"{start}; run 10; run 10")) == 2
+
+
+@pytest.mark.parametrize("keys", [{}, {"ranks": 1}], ids=["md", "lammps"])
+def test_lammps_reads_the_dumps_and_groups_and_time_of_a_step_within_a_run(keys, tmp_path):
+    start = COPPER.replace("block 0 8 0 8 0 8", "prism 0 8 0 8 0 8 0 0 0")
+    fixes = "group top-layer id 1:256; fix 1 top-layer nvt temp 300 300 0.1"
+    views = '{ a = { dump_every = 1 }, b = { dump_every = 1, dump_format = "binary" } }'
+    results = run(tmp_path, f"{start}; {fixes}; run 30", table=f"views = {views}", **keys)
+    assert ("threads" in results[0]) == bool(keys)
+    command("export", tmp_path / "out", tmp_path / "a.restart", "--step", 1)
+    show = "variable n equal count(top-layer); thermo_style custom time v_n; run 0"
+    for view in "ab":
+        reading = f"read_dump out/{results[1][f'{view}.dump']} 20 x y z"
+        found = in_plain_lammps(
+            tmp_path, f"read_restart a.restart; {PAIR}; {reading} timestep no; {show}"
+        )
+        assert found == pytest.approx([0.04, 256])
+
+
+def test_a_snapshot_that_may_not_tell_its_state_is_not_taken_for_one_at_rest(tmp_path, monkeypatch):
+    chain = 'thermostat = { kind = "nose-hoover", temperature = 2, damping = 0.1'
+    top = 'app = "md"\nsteps = 1\nanalysis = { frame_every = 0 }\n'
+    (tmp_path / "a.toml").write_text(f"{top}lattice = {{ cells = 6, density = 0.9 }}\n{chain} }}")
+    monkeypatch.setattr(Staging, "held", lambda *_: None)  # As releases before 0.10.0 wrote it.
+    list(write_inline(tmp_path / "a.toml", tmp_path / "out"))
+    (tmp_path / "out/snapshots/step-000000.snapshot").rename(old := tmp_path / "old.snapshot")
+    (branch := tmp_path / "b.toml").write_text(f'{top}input = "old.snapshot"\n{chain} }}')
+    assert len([*lockstep.run_inline(branch)]) == 1
+    branch.write_text(branch.read_text().replace("0.1", "0.1, keep_state = true"))
+    with pytest.raises(lockstep.LockstepError, match="keep_state has nothing to go on from"):
+        list(lockstep.run_inline(branch))
+    with pytest.raises(lockstep.LockstepError, match="did not note a stage's timestep"):
+        list(exporting.export(lockstep.read_snapshot(old), "a.restart"))

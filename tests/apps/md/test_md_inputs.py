@@ -217,6 +217,21 @@ def test_a_cut_inside_the_last_number_is_seen(tmp_path, head):
             read(tmp_path, text[:-lost])
 
 
+@pytest.mark.parametrize(
+    "head",
+    [
+        DATA.partition("70 1")[0].replace("3 atoms", "4 atoms"),
+        '4\nLattice="4 0 0 0 8 0 0 0 4" Properties=id:I:1:type:I:1:pos:R:3\n',
+    ],
+)
+def test_a_last_number_that_may_be_cut_is_never_read_in_silence(tmp_path, head, caplog):
+    text = head + "1 1 0 1 2.5\n2 1 1 1 3.0\n3 1 2 1 3.5\n4 1 2 2 3.125\n"
+    assert read(tmp_path, text).atoms.positions[3, 2] == 3.125 and not caplog.text
+    for word in "3.125", "3.12", "3.1", "3":
+        read(tmp_path, text.replace("3.125\n", word))
+        assert f"no line end after '{word}', so it may be cut off" in caplog.text
+
+
 def test_atom_style_settles_what_the_columns_leave_open(tmp_path):
     (tmp_path / "two.data").write_text(
         BARE.partition("70 1")[0] + "1 1 2 0 1 3\n2 2 1 1 4 3\n3 1 2 2 7 3\n"

@@ -34,6 +34,10 @@ GATHERED_ATOMS_MAX = 10_000_000
 _OFTEN_OWN = (snapshot.CHARGES, snapshot.MOLECULES, "box_vectors")
 """With a default, such a parameter may be a constant, such as the charge of each type."""
 
+OF_A_DUMP = {"keep_snapshots": "asked_to_keep"}
+OF_THE_PAST = OF_A_DUMP | {"run_ended": "asked_to_end"}
+"""What a function asks of a live run is only a value where files are analysed."""
+
 _NAMES_INPUTS = re.compile(r"\b(input_file|input_names|prepared_input)\(")
 
 
@@ -53,6 +57,9 @@ class Workshop:
     texts: Mapping[str, str] = {}
     """Of the files. A closed workshop's tasks carry that of a function which no worker has."""
 
+    renamed: Mapping[str, str] = {}
+    """The names under which some values of the functions are published."""
+
     def __init__(self, arrays: Container[str], lacking: Mapping[str, str] | None = None) -> None:
         """`lacking` has the usual arrays that the atoms do not have, each with the reason."""
         self.arrays, self.lacking = arrays, lacking or {}
@@ -64,15 +71,18 @@ class Workshop:
     def closed(self, sent: Mapping[str, Sent] | None = None) -> "Workshop":
         """A file that was `sent` holds until the program is given another than it has replaced."""
         other = Workshop(self.arrays, self.lacking)
-        sent = {n: e for n, e in (sent or {}).items() if e.replaces == self._digest_of(n)}
+        sent = {name: each for name, each in (sent or {}).items() if self._takes(name, each)}
         other.texts = {**self.texts, **{name: each.text for name, each in sent.items()}}
         other.files = {name: each for name, each in self.files.items() if name not in sent}
         other.tasks = {n: e for n, e in self.tasks.items() if n.rpartition(":")[0] not in sent}
-        other.is_closed = True
+        other.is_closed, other.renamed = True, self.renamed
         return other
 
-    def _digest_of(self, file: str) -> str:
-        return xxhash.xxh3_128_hexdigest(self.texts[file].encode()) if file in self.texts else ""
+    def _takes(self, file: str, sent: Sent) -> bool:
+        """The program may have the file for another use, such as its force."""
+        if (own := self.texts.get(file)) is None:
+            return True
+        return sent.text != own and sent.replaces == xxhash.xxh3_128_hexdigest(own.encode())
 
     def has(self, array: str) -> bool:
         return array in self.arrays or array in self.measured
@@ -128,7 +138,7 @@ class UserFunction:
         function = workshop.find(file, self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
-        self._reference, self.parameters = reference, []
+        self._reference, self.parameters, self._renamed = reference, [], workshop.renamed
         for name, parameter in inspect.signature(function).parameters.items():
             if name in PER_ATOM + CONSTANTS or workshop.has(name):
                 has_default = all(parameter.default is not e for e in (None, parameter.empty))
@@ -169,11 +179,11 @@ class UserFunction:
     def declare_measure(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
         arrays, constants = self._arguments(values)
         pieces = step.gather((values[snapshot.IDS], arrays))
-        step.publish_all(named(self.name, self._run_on_all(pieces, constants)))
+        step.publish_all(named(self.name, self._run_on_all(pieces, constants), self._renamed))
 
     def declare_total(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
         with lockstep.naming(self.name):
-            share = named(self.name, self._declare(self._add, step, values))
+            share = named(self.name, self._declare(self._add, step, values), self._renamed)
         step.publish_all(step.reduce(surroundings.add_totals, share))
 
     def _declare(self, tasks: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
@@ -230,5 +240,6 @@ def _on_all_atoms(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @lockstep.task
-def named(name: str, result: Any) -> dict[str, Any]:
-    return dict(result) if isinstance(result, Mapping) else {name: result}
+def named(name: str, result: Any, renamed: Mapping[str, str]) -> dict[str, Any]:
+    values = result if isinstance(result, Mapping) else {name: result}
+    return {renamed.get(key, key): each for key, each in values.items()}

@@ -20,6 +20,8 @@ from lockstep.apps.kernels.kernel import Array
 _ROWS_PER_TASK, _BINARY_ROWS_PER_TASK = 30_000, 500_000
 _USUAL = ("id", "type", "x", "y", "z", "vx", "vy", "vz", "ix", "iy", "iz")
 _ELEMENT = "element"
+_OF_ASE = ["id", "type", "x", "y", "z", "vx", "vy", "vz", "fx", "fy", "fz"]
+"""ASE takes any binary dump of so many columns for these, so others get one more, of zeros."""
 
 
 class Rows(NamedTuple):
@@ -50,6 +52,8 @@ class Dump:
         ]
         pairs = zip(names, self._quantities, strict=True)
         self._titles = [name if name == _ELEMENT else each.title for name, each in pairs]
+        if is_binary and len(self._titles) == len(_OF_ASE) and self._titles != _OF_ASE:
+            self._titles.append("proc")
         self.needs = [name for each in self._quantities for name in each.needs]
 
     def declare(
@@ -65,10 +69,11 @@ class Dump:
         count = len(step.snapshot(snapshot.IDS).value) // per_task + 1
         columns = [
             each.declare(step, values)._replace(name=title if title == _ELEMENT else each.name)
-            for each, title in zip(self._quantities, self._titles, strict=True)
+            for each, title in zip(self._quantities, self._titles, strict=False)
         ]
         if self._is_binary:
-            shares = [pack_rows(columns, shown, at, count) for at in range(count)]
+            width = len(self._titles)
+            shares = [pack_rows(columns, shown, width, at, count) for at in range(count)]
         else:
             shares = [format_rows(columns, shown, self._elements, at, count) for at in range(count)]
         atoms, texts = map(list, zip(*shares, strict=True))
@@ -88,16 +93,16 @@ def format_rows(
 
 @lockstep.task(outputs=2)
 def pack_rows(
-    columns: list[Column], shown: Array | None, share: int, shares: int
+    columns: list[Column], shown: Array | None, width: int, share: int, shares: int
 ) -> tuple[int, Array]:
     """One chunk of a binary dump: the count of its numbers, and those as doubles, row by row.
 
     Without rows it is empty, since LAMMPS cannot read a chunk of none.
     """
     fields = _numbers(columns, shown, share, shares)
-    room = lockstep.empty(1 + len(fields) * len(fields[0]), np.dtype("<f8"))
-    for at, field in enumerate(fields):
-        room[1 + at :: len(fields)] = field
+    room = lockstep.empty(1 + width * len(fields[0]), np.dtype("<f8"))
+    for at in range(width):
+        room[1 + at :: width] = fields[at] if at < len(fields) else 0
     room.view("<i4")[1] = len(room) - 1
     return len(fields[0]), room.view(np.uint8)[4 if len(room) > 1 else 8 :]
 
@@ -121,7 +126,9 @@ def join_shares(atoms: list[int], texts: list[lockstep.Stored]) -> Rows:
 
 @lockstep.task
 def join_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> lockstep.File:
-    header = format_header(timestep, rows.atoms, system.true_box, system.periodic, titles, ())
+    header = format_header(
+        timestep, rows.atoms, system.true_box, system.periodic, titles, (), system.is_triclinic
+    )
     return lockstep.File(header.encode() + rows.text, ".lammpstrj")
 
 
@@ -130,10 +137,11 @@ def join_binary_dump(rows: Rows, system: System, timestep: int, titles: list[str
     """In revision 2 of LAMMPS's format, without units and time."""
     prism, magic, names = system.true_box, b"DUMPCUSTOM", " ".join(titles).encode()
     faces = (0 if each else 1 for each in system.periodic for _ in range(2))
-    box = [*_bounds(prism).ravel(), *(prism.tilts if any(prism.tilts) else ())]
+    is_triclinic = system.is_triclinic or any(prism.tilts)
+    box = [*_bounds(prism).ravel(), *(prism.tilts if is_triclinic else ())]
     header = struct.pack(
         f"<q{len(magic)}s2i2q7i{len(box)}d2i?i{len(names)}si",
-        *(-len(magic), magic, 1, 2, timestep, rows.atoms, any(prism.tilts), *faces, *box),
+        *(-len(magic), magic, 1, 2, timestep, rows.atoms, is_triclinic, *faces, *box),
         *(len(titles), 0, False, len(names), names, sum(map(bool, rows.text.parts))),
     )
     return lockstep.File(header + rows.text, ".bin")

@@ -163,7 +163,7 @@ class System:
     history: History | None = field(default_factory=History)
     """`None` for a dump and for the user's own code, which tell none."""
     is_triclinic: bool = False
-    """Without a history: whether the box may have flipped, even if it is upright now."""
+    """As LAMMPS has it, even if it is upright now. Without a history, it may then have flipped."""
 
     @property
     def prism(self) -> Prism:

@@ -155,6 +155,10 @@ def parse(frame: Frame, rows: bytes, dimensions: int) -> dict[str, Array]:
     return _in_box(blocks, frame, dimensions)
 
 
+def ids_in(frame: Frame, rows: bytes) -> Array:
+    return parse(frame, rows, 2)[snapshot.IDS]  # A plane asks for the fewest columns.
+
+
 def highest_type(frame: Frame, rows: bytes) -> int:
     """A bad line is left for its own step to report."""
     with contextlib.suppress(ValueError, OverflowError):

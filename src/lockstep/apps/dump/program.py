@@ -5,6 +5,7 @@ import fnmatch
 import functools
 import operator
 import pickle
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
@@ -17,7 +18,7 @@ from msgspec import Meta, Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis.again import Scene, Setup, render_again
-from lockstep.apps.analysis.custom import Workshop
+from lockstep.apps.analysis.custom import OF_A_DUMP, OF_THE_PAST, Workshop
 from lockstep.apps.analysis.measures.shells import find_gap, with_gap
 from lockstep.apps.analysis.settings import AnalysisSettings, Length
 from lockstep.apps.analysis.view import Moment
@@ -25,7 +26,7 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.source import TYPES_MAX
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import KINETIC, UNITS
-from lockstep.apps.dump import frames, series
+from lockstep.apps.dump import frames, origins, series
 from lockstep.apps.dump.frames import Frame
 from lockstep.apps.kernels import compiling
 from lockstep.apps.kernels.kernel import Array
@@ -67,7 +68,12 @@ class _Dump:
         while shape.prod() * _ATOMS_OF_A_PARTITION < min(first.atoms, len(first.span)):
             shape[np.argmax(first.box["lengths"] / shape)] += 1
         self._filled = [each for each in self.frames if each.atoms] or [first]
-        self._shares, units = int(shape.prod()), self._units(settings)
+        self._shares = int(shape.prod())
+        told = self._once("told", lambda: origins.told_of(paths), origins.Told)
+        times = dict(zip(paths, told.times, strict=True))
+        self._times = [times[e.path] if e.time is None else e.time for e in self.frames]
+        units = self._units(settings, told.units)
+        self._once("parts", self._require_whole_frames, None)
         dimensions: int = settings.dimensions or self._once(
             "dimensions", lambda: self._dimensions(settings), int
         )
@@ -104,8 +110,8 @@ class _Dump:
             lacking |= dict.fromkeys((snapshot.IMAGES, "displacement"), f"so you {_NO_IMAGES}")
         self.workshop = Workshop(self.names, lacking)
 
-    def _units(self, settings: Settings) -> str:
-        stated = sorted({each.units for each in self.frames} - {""})
+    def _units(self, settings: Settings, told: str) -> str:
+        stated = sorted({each.units or told for each in self.frames} - {""})
         if len(stated) > 1 or (stated and settings.units not in (None, stated[0])):
             other = f", but the run file has {settings.units}" if settings.units else ""
             raise ProgramError(f"{self._name} is in {' and '.join(stated)} units{other}")
@@ -115,6 +121,24 @@ class _Dump:
                 + ", ".join(f'"{each}"' for each in sorted(KINETIC))
             )
         return units
+
+    def _require_whole_frames(self) -> None:
+        """The files that LAMMPS writes for a name with `%` share timesteps and boxes, and no id."""
+
+        def ids_in(frame: Frame) -> Array:
+            return np.concatenate(self._of_shares(frames.ids_in, [frame], f"Reading {self._name}"))
+
+        alike = defaultdict[str, dict[Path, Frame]](dict)
+        for frame in self.frames:
+            alike[repr((frame.timestep, frame.box))].setdefault(frame.path, frame)
+        for group in (each for each in alike.values() if len(each) > 1):
+            one, other = sorted(group.values(), key=lambda each: -each.atoms)[:2]
+            if one.atoms and not np.isin(ids_in(one), ids_in(other)).any():
+                raise ProgramError(
+                    f"{one.path.name} and {other.path.name} are parts of the frame of timestep "
+                    f"{one.timestep}, as from a dump with % in its name. Join them first, as with "
+                    "LAMMPS's `rerun` and a dump without %"
+                )
 
     def _dimensions(self, settings: Settings) -> int:
         """A dump does not state them. In two, LAMMPS keeps all atoms at z = 0 in a periodic box."""
@@ -184,7 +208,7 @@ class _Dump:
     def moment(self, step: int) -> Moment:
         frame = self.frames[step]
         system = dataclasses.replace(self.system, **frame.box, atoms=frame.atoms)
-        return Moment(step, frame.timestep, frame.time, system, is_placed=False)
+        return Moment(step, frame.timestep, self._times[step], system, is_placed=False)
 
     def piece(self, step: int, partition: int) -> dict[str, Array]:
         frame, kinds = self.frames[step], len(self.system.masses)
@@ -229,23 +253,28 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
     earlier = lockstep.earlier_identity()
     in_place = series.READ in earlier if earlier else is_too_large()
-    return _build(settings, table, in_place)
+    return _build(settings, table, in_place, OF_A_DUMP)
 
 
 def build_in_place(pattern: str, run_file: Mapping[str, Any]) -> lockstep.Program:
     """The run file may be that of any program."""
-    return _build(_settings_in(run_file, pattern), run_file, True)
+    return _build(_settings_in(run_file, pattern), run_file, True, OF_THE_PAST)
 
 
 def _settings_in(run_file: Mapping[str, Any], pattern: str) -> Settings:
+    """Another program's `dt` need not have held throughout."""
     table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
+    table |= {"dt": None} if run_file.get("app", "dump") != "dump" else {}
     return lockstep.read_settings(table | {"input": pattern, "steps": None}, Settings)
 
 
-def _build(settings: Settings, table: Mapping[str, Any], in_place: bool) -> lockstep.Program:
+def _build(
+    settings: Settings, table: Mapping[str, Any], in_place: bool, renamed: Mapping[str, str]
+) -> lockstep.Program:
     paths = series.find(settings.input) if in_place else _files_of(settings.input)
     series.require_visible(paths)
     dump = _Dump(paths, settings)
+    dump.workshop.renamed = renamed
     chosen, columns, system = dump.table, dump.frames[0].columns, dump.system
     if chosen.msd and not dump.follows_atoms:
         if "msd" in table.get("analysis", {}):

@@ -78,6 +78,7 @@ def assemble(
         timesteps_per_step=settings.timesteps_per_step,
         boundary=source.boundary,
         clearance=source.clearance,
+        is_triclinic=source.is_triclinic,
     )
     time = source.timestep * system.dt if source.time is None else source.time
     schedule = stages.schedule(settings.all_stages, system, source.groups, source.timestep, time)

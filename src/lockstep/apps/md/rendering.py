@@ -44,6 +44,7 @@ def scene_of(
         dividers=dividers.recall(identity),
         gridded=header.gridded,
         faces=header.faces,
+        is_triclinic=header.is_triclinic,
     )
     now = Moment(stored.step, header.timestep, header.time, system)
     origin, lengths = header.first or header.gridded or (header.origin, header.lengths)

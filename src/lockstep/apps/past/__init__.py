@@ -1,5 +1,6 @@
 """Analyses a run's past again: the snapshots or dumps that a run file names as its `past`."""
 
+import logging
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,6 +13,8 @@ from lockstep.apps import dump
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.dump import series
 from lockstep.apps.past import snapshots
+
+log = logging.getLogger(__name__)
 
 
 class Settings(Struct):
@@ -34,12 +37,18 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
 
 def _opened(paths: list[Path]) -> list[Path]:
-    """An output folder stands for its kept snapshots."""
+    """An output folder stands for its kept snapshots, also those that are on their way."""
     if not any(each.is_dir() for each in paths):
         return paths
     if paths[1:]:
         raise ProgramError("the past is one output folder, or a series of snapshots or dumps")
-    if not (steps := lockstep.kept_steps(out := paths[0])):
+    out = paths[0]
+    for note in sorted(out.glob("snapshots/step-*.lost")):
+        log.warning("The analysis leaves out a step: %s", note.read_text().strip())
+    pending = (
+        int(each.stem.removeprefix("step-")) for each in out.glob("snapshots/step-*.pending")
+    )
+    if not (steps := sorted({*pending, *lockstep.kept_steps(out)})):
         raise ProgramError(
             f"{out} has no kept snapshot: its run needs `keep_every`, which can be steered. "
             f"To analyse dumps, name them, as in '{out}/files/dump-*'"

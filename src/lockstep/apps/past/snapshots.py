@@ -13,7 +13,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis, AnalysisSettings
 from lockstep.apps.analysis.again import Scene, Setup, require_blocks
-from lockstep.apps.analysis.custom import Workshop
+from lockstep.apps.analysis.custom import OF_THE_PAST, Workshop
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.dump import series
@@ -62,6 +62,7 @@ def build(
 
     first = scene_of(0)
     workshop, there = Workshop(first.arrays), {*first.piece(0)}
+    workshop.renamed = OF_THE_PAST
     analysis = Analysis(*first.setup[:2], arrays=first.arrays, shells=first.setup.shells,
                         workshop=workshop, atoms_max=max(each.atoms for each in kept))  # fmt: skip
     require_blocks(analysis.needs, there)

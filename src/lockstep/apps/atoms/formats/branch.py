@@ -8,7 +8,7 @@ import numpy as np
 import lockstep
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.frame import Batch, Columns, Frame
-from lockstep.apps.atoms.formats.kept import Kept, Slice
+from lockstep.apps.atoms.formats.kept import Kept, Slice, held_in
 from lockstep.apps.atoms.formats.table import Places
 from lockstep.apps.kernels.kernel import Reals
 
@@ -61,7 +61,7 @@ def _step_0_beside(stored: lockstep.Snapshot) -> lockstep.Snapshot | None:
 
 
 def read_kept(path: Path, name: str) -> Frame:
-    kept = Kept(lockstep.read_snapshot(path, trusted=False), name)
+    kept = Kept(stored := lockstep.read_snapshot(path, trusted=False), name)
 
     def load(batch: list[Slice]) -> tuple[Places, Columns]:
         atoms = kept.atoms(batch)
@@ -80,6 +80,6 @@ def read_kept(path: Path, name: str) -> Frame:
             "types": len(header.masses),
             "masses": dict(enumerate(header.masses, 1)),
             **{key: getattr(header, key) for key in _INHERITED},
-            "held": header.held or None,
+            "held": held_in(stored),
         },
     )

@@ -4,6 +4,11 @@ from msgspec import Struct
 
 from lockstep.apps.atoms.snapshot import Vector
 
+UNTOLD = (
+    "may be of a release before 0.10.0, which did not note a stage's timestep, its groups, "
+    "and the state of its thermostats and barostat"
+)
+
 
 class Piston(Struct, frozen=True):
     """The state of a barostat."""
@@ -22,3 +27,4 @@ class Held(Struct, frozen=True, omit_defaults=True):
     chains: dict[str, list[float]] = {}  # The velocities of Nose-Hoover chains, by their groups.
     barostat: Piston | None = None
     fixes: dict[str, str] = {}  # A script's ids for those, by their groups.
+    is_untold: bool = False  # The run may have had more than its snapshot says.

@@ -1,6 +1,8 @@
 """A kept snapshot of this program, read a few atoms at a time."""
 
+import contextlib
 import functools
+import json
 from collections.abc import Callable, Collection
 from typing import Any
 
@@ -45,7 +47,7 @@ class Header(Struct, frozen=True, kw_only=True):
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
     faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
     first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
-    held: Held | UnsetType = UNSET  # If there is more than the run's `dt`. Not before 0.10.0.
+    held: Held | UnsetType = UNSET  # Not before 0.10.0, which noted only more than `dt`.
 
     @property
     def prism(self) -> Prism:
@@ -99,9 +101,30 @@ def dated(
         lengths=system.lengths,
         gridded=system.gridded,
         faces=system.faces,
-        held=UNSET if held in (None, Held(system.dt)) else held,
+        held=held or UNSET,
     )
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
+
+
+def held_in(stored: lockstep.Snapshot) -> Held:
+    if held := header_in(stored, stored.path.name).held:
+        return held
+    has_more = not {snapshot.VARIABLES, snapshot.GROUPS}.isdisjoint(stored.piece(0))
+    has_more |= any(key.startswith("stage from step") for key in stored.identity)
+    return Held(float(stored.identity["dt"]), is_untold=has_more and not _would_tell(stored))
+
+
+def _would_tell(stored: lockstep.Snapshot) -> bool:
+    """Whether its folder says that a release has made it which notes what a run holds."""
+    with contextlib.suppress(OSError, ValueError, LookupError):
+        releases = json.loads((stored.path.parents[1] / "run.json").read_bytes())["computed_by"]
+        names = [
+            each["lockstep"]
+            for each in releases
+            if each.get("simulated_from_step", each["from_step"]) <= stored.step
+        ]
+        return not names[-1].startswith("0.9.")
+    return False
 
 
 def header_in(stored: lockstep.Snapshot, name: str) -> Header:

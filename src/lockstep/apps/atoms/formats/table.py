@@ -1,5 +1,6 @@
 """Tables in a text file. A long one stays on disk, as spans that processes parse side by side."""
 
+import logging
 import math
 import re
 from collections.abc import Callable, Mapping
@@ -11,6 +12,8 @@ import numpy as np
 import lockstep
 from lockstep.apps.atoms.formats.lines import scan
 from lockstep.apps.kernels.kernel import Reals
+
+log = logging.getLogger(__name__)
 
 _DECIMALS = re.compile(r"[-+]?\d*\.(\d+(?:[eE][-+]?\d*)?)")
 _ROWS_COMPARED = 100
@@ -98,6 +101,7 @@ class Table:
         """Refuses a last value that may have lost digits, where the file has no final line end.
 
         People save whole files that way too, so the other rows' decimals are the evidence.
+        They never prove that it is whole, so otherwise it says what it has read.
         """
         if not self.is_open or "#" in (rows := self.rows(*self.spans[-2:])).lines[-1]:
             return
@@ -107,12 +111,14 @@ class Table:
             doubtful = last == 0 or {*others} != {last}
         else:
             doubtful = len(others) > 2 and min(others) > max(last, 1)
+        problem = (
+            f"the file has no line end after {words[-1][:80]!r}, so it may be cut off "
+            "inside that value; if it is whole, add a line end"
+        )
         if doubtful:
-            raise rows.error(
-                -1,
-                f"the file has no line end after {words[-1][:80]!r}, so it may be cut off "
-                "inside that value; if it is whole, add a line end",
-            )
+            raise rows.error(-1, problem)
+        if is_number(words[-1]):
+            log.warning("%s", rows.error(-1, problem))
 
 
 def is_number(word: str, reader: Callable[[str], float] = float) -> bool:

@@ -140,6 +140,13 @@ class Instance:
         time.value += (last - self.timestep) * self.lammps.extract_global("dt")
         self.timestep = ctypes.c_int64.from_address(self._address(b"atimestep")).value = last
 
+    def settle_time(self) -> None:
+        """As the end of a run does. The next run forgets the time of timesteps since the last."""
+        time = ctypes.c_double.from_address(self._address(b"atime"))
+        since = ctypes.c_int64.from_address(self._address(b"atimestep"))
+        time.value += (self.timestep - since.value) * self.lammps.extract_global("dt")
+        since.value = self.timestep
+
     def set_count(self, name: str, count: int) -> None:
         """One of LAMMPS's totals, such as `nbonds`."""
         ctypes.c_int64.from_address(self._address(name.encode())).value = count

@@ -51,7 +51,8 @@ class Box(Struct, frozen=True):
 
     def as_of_system(self) -> dict[str, Any]:
         """The fields that describe it in a `System`."""
-        return self.prism._asdict() | {"boundary": self.boundary, "dimensions": self.dimensions}
+        kind = {"boundary": self.boundary, "dimensions": self.dimensions}
+        return self.prism._asdict() | kind | {"is_triclinic": self.is_triclinic}
 
 
 class Kinds(Struct, frozen=True):

@@ -12,11 +12,12 @@ import numpy as np
 import lockstep
 from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.formats.held import Held
-from lockstep.apps.atoms.formats.kept import Kept
+from lockstep.apps.atoms.formats.held import UNTOLD, Held
+from lockstep.apps.atoms.formats.kept import Kept, held_in
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver import interpreter
+from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md import exporting
 
 BASE = "base"
@@ -52,8 +53,9 @@ def _split(base: bytes) -> tuple[bytes, int]:
 def write_for_md(stored: lockstep.Snapshot, path: Path) -> None:
     """It starts LAMMPS, so call it in a child process."""
     kept, tempfile.tempdir = Kept(stored, stored.path.name), str(path.parent)
-    header = kept.header
-    held = header.held or Held(float(stored.identity["dt"]))
+    header, held = kept.header, held_in(stored)
+    if held.is_untold:
+        raise LockstepError(f"{stored.path.name} {UNTOLD}, which a restart file has: export .data")
     with (data := path.with_name("atoms")).open("wb") as file:
         file.writelines(exporting.export(stored, "atoms.data"))
     with image.session({"atoms": data}) as instance:
@@ -86,7 +88,7 @@ def _fill_groups(instance: image.Instance, kept: Kept, held: Held) -> None:
     order = np.argsort(ids)
     bits = bits[order][np.searchsorted(ids[order], lammps.numpy.extract_atom("id")[: len(ids)])]
     for at, name in enumerate(held.groups):
-        if name.replace("_", "").isalnum():  # Others are md's own.
+        if name != EVERY_ATOM:
             instance.command(f"group {name} empty")
             bit = 1 << lammps.available_ids("group").index(name)
             lammps.numpy.extract_atom("mask")[: len(ids)] |= (bits >> at & 1) * bit

@@ -54,6 +54,7 @@ def _written(instance: Instance, command: str) -> dict[str, Any]:
             instance.files.passing(_NAME),
             instance.without_outputs(),
         ):
+            instance.settle_time()
             instance.lammps.command(command)
             return {
                 e.name.partition(".")[2]: e.read_bytes() for e in sorted(Path().glob(f"{_NAME}.*"))

@@ -11,7 +11,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.atoms.box import AHEAD, DT, LENGTHS, Box
-from lockstep.apps.atoms.formats.held import Held, Piston
+from lockstep.apps.atoms.formats.held import UNTOLD, Held, Piston
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import elementary, exact_sums
@@ -250,6 +250,9 @@ class Couplings:
         self.sums = VIRIAL + (len(self._baths) + 1) * 2 * ROW
         """How many there are."""
         self.needs_sums = bool(self._baths or self._barostat or stage.keys.adaptive_dt)
+        keeps = any(each.keys.keep_state for each in self._chains)
+        if held and held.is_untold and (keeps or (self._barostat and self._barostat.keep_state)):
+            raise ProgramError(f"keep_state has nothing to go on from, since the input {UNTOLD}")
         self._kept: list[tuple[slice, slice]] = []
         if earlier is not None:
             spans = {each.keys.acts_on: each.span for each in earlier._chains}
