@@ -377,7 +377,7 @@ def test_a_resume_whose_cancel_is_put_off_gives_no_other_order(
     with monkeypatch.context() as patch, pytest.raises(Unreachable):
         patch.setattr(Leader, "call", putting_off)
         run.resume(model(tmp_path, 2, 5))
-    assert orders == [ask.Cancel(run.id, to_change=True)]
+    assert orders == [ask.Cancel(run.id, to_change=True, ticket=orders[0].ticket)]
 
 
 def test_a_resume_takes_nothing_from_a_record_that_may_be_a_backup(cluster, tmp_path, monkeypatch):
