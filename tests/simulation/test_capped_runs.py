@@ -1,12 +1,15 @@
 """A cap stops, fails or keeps waiting no run that fits it, and no fault lifts it."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from lockstep.controller.core.sharing import caps
 from lockstep.protocol import client
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase
 from tests.simulation import agent, controller, faults, users
 from tests.simulation.program import Program
-from tests.simulation.test_caps_and_usage import ask
+from tests.simulation.test_caps_and_usage import ask, replace_the_leader
 from tests.simulation.test_releases import OLD, OTHER_PHYSICS
 from tests.simulation.world import World
 
@@ -94,3 +97,33 @@ def test_a_new_leader_leaves_a_run_the_nodes_whose_memory_it_needs(fault, monkey
         record = world.audit.records["a"]
         sizes.add(len(record.plan.crew) if record.phase is Phase.RUNNING else 4)
     assert sizes == {4}
+
+
+def test_a_small_node_is_not_counted_on_twice():
+    nodes = {
+        name: SimpleNamespace(cores=cores, hello=SimpleNamespace(memory_bytes=1))
+        for name, cores in zip("abcd", (1, 2, 2, 3), strict=True)
+    }
+    waiting = caps.Tenant(False, (), set(), set(), 3, 0, set())
+    assert caps.allowance(5, [waiting], ["bcd"], nodes).nodes == {*"abc"}
+
+
+def test_a_run_whose_memory_the_cap_cannot_hold_holds_up_no_later_one(monkeypatch):
+    monkeypatch.setattr(agent, "_MEMORY_BYTES", 4_000_000 * SNAPSHOTS_IN_MEMORY)
+    world = Capped([2] * 3, 2)
+    world.start("a", size=6_000_000)
+    world.start("b")
+    world.advance("b")
+
+
+def test_a_run_that_a_new_leader_resumes_keeps_to_a_lower_cap():
+    world = Capped([2] * 4, 8)
+    world.start("a")
+    world.advance("a")
+    world.owners["a"].holds = 1
+    ask(world, client.Cancel("a"))
+    ask(world, client.Cap("ada", 2))
+    replace_the_leader(world)
+    world.owners["a"].holds = 0
+    world.run_until(lambda: world.audit.records["a"].phase is Phase.RUNNING, limit_s=60)
+    assert len(world.plan("a").crew) == 1

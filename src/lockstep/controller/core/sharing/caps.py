@@ -3,7 +3,7 @@
 A run borrows the idle cores of its nodes, so only whole nodes can be withheld.
 """
 
-import itertools
+import bisect
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
@@ -19,7 +19,7 @@ class Tenant(NamedTuple):
     healed: Set[str]  # They have just come back to it, and must work soon.
     barred: Set[str]
     nodes_min: int
-    memory_bytes: int  # That it cannot do without, if it has begun.
+    memory_bytes: int  # That it cannot do without.
     unmeasured: Set[str]  # Its nodes, if only an earlier leader knew how much of them it needs.
 
 
@@ -29,6 +29,7 @@ class Allowance(NamedTuple):
     cores: int
     memory_bytes: int
     nodes_max: int  # No choice of nodes within the cap has more.
+    memory_max: int  # The same for its memory.
     needed_bytes: int
 
 
@@ -42,30 +43,48 @@ def allowance(
 
     It exceeds the cap only for the memory of runs that have begun, or to give each any node at all.
     """
-    fewest_cores = [0, *itertools.accumulate(sorted(node.cores for node in nodes.values()))]
-    nodes_max = max(1, sum(cores <= cap for cores in fewest_cores[1:]))
-    served = [each for each in own if each.is_active]
-    served = served or [each for each in own if each.nodes_min <= nodes_max][:1]
+
+    def memory_of(names: Iterable[str]) -> int:
+        return sum(nodes[name].hello.memory_bytes for name in names)
+
+    def roomiest_first(names: Iterable[str]) -> list[str]:
+        return sorted(names, key=lambda name: -memory_of([name]) / nodes[name].cores)
+
+    smallest_first = sorted(nodes, key=lambda name: nodes[name].cores)
+    nodes_max = max(1, len(_within(cap, smallest_first, 1, nodes)))
+    memory_max = memory_of(_within(cap, roomiest_first(nodes), 1, nodes) or smallest_first[:1])
+    active = [each for each in own if each.is_active]
+    fitting = [e for e in own if e.nodes_min <= nodes_max and e.memory_bytes <= memory_max]
+    served = active or fitting[:1]
     order = _by_preference(served, all_crews, nodes)
     nodes_min = min(nodes_max, max((each.nodes_min for each in served), default=1))
-    needed, chosen, cores, memory = _needed_bytes(served, nodes), set[str](), 0, 0
-
-    def add(name: str) -> None:
-        nonlocal cores, memory
-        chosen.add(name)
-        cores, memory = cores + nodes[name].cores, memory + nodes[name].hello.memory_bytes
-
+    chosen, needed = _within(cap, order, nodes_min, nodes), _needed_bytes(active, nodes)
+    if not active and memory_of(chosen) < sum(each.memory_bytes for each in served):
+        chosen = _within(cap, roomiest_first(order), nodes_min, nodes)
+    lacking = needed - memory_of(chosen)
     for name in order:
-        lacking = max(0, min(nodes_min - len(chosen) - 1, len(nodes)))
-        if cores + nodes[name].cores + fewest_cores[lacking] <= cap:
-            add(name)
-    for name in order:
-        if memory < needed and name not in chosen:
-            add(name)
+        if lacking > 0 and name not in chosen:
+            chosen, lacking = chosen | {name}, lacking - memory_of([name])
     for barred in [each.barred for each in served] or [frozenset()]:
         if chosen <= barred and (usable := [name for name in order if name not in barred]):
-            add(min(usable, key=lambda name: nodes[name].cores))
-    return Allowance(cap, frozenset(chosen), cores, memory, nodes_max, needed)
+            chosen.add(min(usable, key=lambda name: nodes[name].cores))
+    cores = sum(nodes[name].cores for name in chosen)
+    return Allowance(
+        cap, frozenset(chosen), cores, memory_of(chosen), nodes_max, memory_max, needed
+    )
+
+
+def _within(
+    cap: int, order: Sequence[str], nodes_min: int, nodes: Mapping[str, NodeState]
+) -> set[str]:
+    """The first nodes that fit, and leave room for as many of the later ones as it still takes."""
+    chosen, later = set[str](), sorted(nodes[name].cores for name in order)
+    for name in order:
+        del later[bisect.bisect_right(later, cores := nodes[name].cores) - 1]
+        if cores + sum(later[: max(0, nodes_min - len(chosen) - 1)]) <= cap:
+            chosen.add(name)
+            cap -= cores
+    return chosen
 
 
 def _by_preference(

@@ -289,7 +289,7 @@ class Queue:
         for record in records:
             if record.phase is Phase.QUEUED and record.spec.nodes_min <= room.nodes:
                 allowed = self.allowed.get(record.user)
-                if allowed and record.spec.nodes_min > allowed.nodes_max:  # It holds up no other.
+                if allowed and _can_never_fit(record, allowed):
                     self.rationed[record.id] = _beyond_cap(record, [], wants, allowed)
                 else:
                     lines[record.user].append(record)
@@ -415,16 +415,23 @@ def _beyond_cap(
     return ""
 
 
+def _can_never_fit(record: RunRecord, allowed: caps.Allowance) -> bool:
+    """Such a run must hold up no later one."""
+    return record.spec.nodes_min > allowed.nodes_max or memory.stated(record) > allowed.memory_max
+
+
 def _tenant(entrant: Candidate, healed: Sequence[str]) -> caps.Tenant:
     record, measured = entrant.record, (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
-    is_unmeasured = record.phase.active and entrant.step_bytes is None and record.saved >= 0
+    # Until a resumed run has begun, the owners of its partitions only store them.
+    has_begun = record.phase.active and entrant.accounts.admitted and record.totals.admitted_at
+    is_unmeasured = has_begun and entrant.step_bytes is None and record.saved >= 0
     return caps.Tenant(
         record.phase.active,
         entrant.crew,
         {*healed},
         entrant.barred,
         record.spec.nodes_min,
-        max(memory.stated(record), measured) * record.phase.active,
+        max(memory.stated(record), measured * record.phase.active),
         record.plan.owners if is_unmeasured else frozenset(),
     )
 
