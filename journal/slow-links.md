@@ -25,7 +25,7 @@ Each machine's vault sends an echo of 256 kB and more to a machine in another ra
 For the others, each further round has another helper, which a machine of a third rack times at the same moment. A machine is slow once four controls were six times as fast as its best, over at least one step. It is let go when three were not.
 So a network that is slow everywhere accuses nobody, and neither does a node with 1 Gbit/s among faster ones. All slow machines leave in one recovery, and are surveyed again 30 s before their term ends.
 
-Without named racks, a slow group's members are fast with each other, so they may stay. Heavy traffic on a second interface hides a slow link in the same way. Neither accuses a sound one.
+Without named racks, a slow group's members are fast with each other, so they may stay. That accuses no sound one. At first the busiest interface counted, and a tester hid a slow link behind traffic on a second. Only the one by which peers reach the node counts now. The run on 518 nodes was before that.
 
 ## On separate machines
 

@@ -98,6 +98,7 @@ class SharedPort:
         self._listener.setblocking(False)
         tune(self._listener, SILENCE_S)
         self.port: int = self._listener.getsockname()[1]
+        self.addresses: set[str] = set()  # By which callers have reached it.
 
     async def serve(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -112,6 +113,7 @@ class SharedPort:
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 await _readable(connection)
+            self.addresses.add(connection.getsockname()[0])
             if door := self._doors.get(connection.recv(1, socket.MSG_PEEK)):
                 connection.recv(1)
         except OSError:

@@ -121,7 +121,8 @@ class Agent:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
                     used = (memory_bytes, self._services_cpu_s(), self._private_bytes)
-                    tick = events.Tick(*used, self._oom_kills.count, self._traffic.rate(now))
+                    rate = self._traffic.rate(self._peers.addresses, now)
+                    tick = events.Tick(*used, self._oom_kills.count, rate)
                     for pool in self._pools.values():
                         tick.suspended_s |= pool.suspended_s()
                     self._node.handle(tick, now)

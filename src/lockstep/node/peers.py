@@ -31,6 +31,7 @@ _Outgoing = resending.Outgoing[Link[ParcelReceipt], PeerMessage]
 
 class Peers:
     node: Node  # Set once the agent knows its own port.
+    addresses: set[str]  # By which other nodes have reached this one.
 
     def __init__(
         self,
@@ -57,6 +58,7 @@ class Peers:
         doors = {dial.SIDE_DOOR: halos, RANK_DOOR: ranks}
         port = dial.SharedPort(self._credential, address, lambda: Link(_CODEC), self._admit, doors)
         self._tasks.create_task(port.serve())
+        self.addresses = port.addresses
         return port.port
 
     def send(self, peer: Member, message: PeerMessage) -> None:
