@@ -2,6 +2,8 @@
 
 import contextlib
 import signal
+import statistics
+import threading
 
 import psutil
 import pytest
@@ -9,7 +11,9 @@ import pytest
 import lockstep
 from benchmarks.sharing.lab import running_lab
 from lockstep.linux import syscalls
+from lockstep.linux.cpus import free_cpus, usable_cpus
 from tests.cluster.rig import alive
+from tests.gang.programs import AS_BUNDLED, gang
 from tests.processes import send
 from tests.waiting import eventually
 
@@ -108,3 +112,66 @@ def test_a_freeze_for_another_run_stops_the_whole_tree_and_changes_no_result(tmp
         eventually(lambda: any(syscalls.Thread(int(pid)).is_stopped() for pid in pids))
         over.touch()
         assert [line["x"] for line in run] == [["", ""]]
+
+
+# Rank 0 makes the others wait in each step, and the analysis has enough work to fill that time.
+BUSY = """
+SERVER = os.getpid()
+
+def burn(seconds):
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+
+def solve(seconds):
+    code = f"import time\\nwhile time.thread_time() < {seconds}: pass"
+    subprocess.run([sys.executable, "-S", "-c", code])
+
+@lockstep.task
+def look(x):
+    from lockstep.board import suspended_s
+    before_s = suspended_s()
+    work(0.3)
+    return suspended_s() > before_s
+
+def analyse(step):
+    step.publish("x", step.gather(look(step.snapshot("x"))))
+
+def main(rank):
+    from mpi4py import MPI
+    (HERE / f"server {SERVER}").touch()
+    for step in rank.steps():
+        work(0.2 if rank.number else 1.0)
+        step.save("x", MPI.COMM_WORLD.allreduce(1))
+"""
+
+
+@pytest.mark.real_cores
+@pytest.mark.skipif(len(usable_cpus()) < 2, reason="two nodes need two cores")
+@pytest.mark.parametrize(
+    ("code", "ranks"),
+    [(AS_BUNDLED + BUSY + "work = burn", 2), (BUSY + "work = solve", 6)],
+    ids=["while cores are lent", "with solvers on shared cores"],
+)
+def test_a_run_s_whole_tree_has_one_runnable_thread_a_core(tmp_path, code, ranks):
+    """A look reads one thread after the other, so only the mean of the counts is exact."""
+    pytest.importorskip("mpi4py")
+    counts, is_over = {}, threading.Event()
+
+    def count():
+        while not is_over.wait(0.005):
+            for note in tmp_path.glob("server *"):
+                threads = map(syscalls.Thread, syscalls.threads_below(int(note.name.split()[1])))
+                if states := [each.is_runnable() for each in threads]:
+                    counts.setdefault(note, []).append(sum(states))
+
+    eventually(free_cpus, holds=lambda free: len(free) >= 2)
+    (counter := threading.Thread(target=count)).start()
+    try:
+        path = gang(tmp_path, code, ranks, steps=6)
+        lines = [*lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1)]
+    finally:
+        is_over.set()
+        counter.join()
+    assert any(any(line["x"]) for line in lines) == (AS_BUNDLED in code)  # Some were guests.
+    assert len(counts) == 2 and all(0.5 < statistics.mean(each) < 1.25 for each in counts.values())

@@ -17,6 +17,7 @@ from lockstep.linux import preload, syscalls
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
 _FIELDS += ["is_void", "may_roam", "thread", "inbox", "taken_ns", "awaits_guest"]
+_FIELDS += ["passer", "has_monitor"]
 _FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
 _SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 

@@ -41,7 +41,7 @@ __attribute__((constructor)) static void join(void) {
     lockstep_cpp_watch();
     if (lockstep_baton_is_claimed()) return;
     if (dlsym(RTLD_DEFAULT, "PMPI_Init")) lockstep_baton_claim();
-    else lockstep_baton_allow(1);
+    else lockstep_baton_take_over();
 }
 
 // The C library's own flush at an exit keeps its errors to itself.

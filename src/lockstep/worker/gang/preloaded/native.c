@@ -2,6 +2,7 @@
 //
 // The baton: the ranks on one row of the core table form a ring, and only one of them is awake.
 // It wakes the next when it waits, which MPI shows by calling sched_yield, or after a time slice.
+// A slice does not end while the rank's threads or children work, since they would go on.
 // If other rows have only one rank, those that are asleep *roam*: each is sent on to the row that
 // has run for longest, so that all ranks lose the same time. See journal/gang-cores.md.
 #define _GNU_SOURCE
@@ -42,14 +43,14 @@ enum { SHUT = 0, OPEN = -1 };  // Or else an inbox has a seat's number, plus one
 typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t may_run, is_parked;
     int32_t next, is_pinned;
-    int32_t process;  // Of those that the rank has started, the one that now speaks for it.
+    _Atomic int32_t process;  // Of those that the rank has started, the one that now speaks for it.
     _Atomic int32_t is_asleep;
     int32_t giver;
     _Atomic int32_t broken;  // The errno with which it has lost a connection to another rank.
     uint32_t waits;          // How often it has called sched_yield.
     int64_t waited_ns;
     _Atomic int32_t was_hung_up_on;
-    int32_t claimant;  // The process that is known to be the rank's program, and not its helper.
+    _Atomic int32_t claimant;  // The process that is known to be the rank's program, and not its helper.
     int64_t lent_ns;
     int32_t core;  // Whose gate it has in this turn, or -1.
     int32_t should_leave;  // From the launcher to the rank's program.
@@ -59,12 +60,14 @@ typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t inbox;  // It is open only while the rank is awake, and alone on its row.
     int64_t taken_ns;       // When it got the baton.
     int32_t awaits_guest;   // A task has its core.
+    _Atomic int32_t passer;  // The process that is handing the baton on.
+    int32_t has_monitor;     // Something of the rank's was already at work when this turn began.
 } __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
-static int process, own_thread, seat_count;
+static int process, own_thread, seat_count, has_taken_over;
 static timer_t timer;
-static volatile sig_atomic_t has_missed_slice;
+static volatile sig_atomic_t has_missed_slice, is_timed;
 static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
 
 int64_t lockstep_now_ns(void) {
@@ -73,10 +76,29 @@ int64_t lockstep_now_ns(void) {
     return now.tv_sec * 1000000000L + now.tv_nsec;
 }
 
-static void time_slice(int is_timed) {
-    long slice_ns = is_timed * (mine->may_roam ? ROAMING_SLICE_NS : SLICE_NS);
+int64_t lockstep_baton_slice_ns(void) { return mine->may_roam ? ROAMING_SLICE_NS : SLICE_NS; }
+
+int lockstep_baton_is_timed(void) { return may_pass && is_timed; }
+
+static void time_slice(int is_on) {
+    long slice_ns = is_on * lockstep_baton_slice_ns();
     has_missed_slice = 0;
     timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = slice_ns}, NULL);
+}
+
+static int is_alive(int pid) {
+    int error = errno, answer = pid && !kill(pid, 0);
+    errno = error;
+    return answer;
+}
+
+int lockstep_baton_is_claimed(void) { return mine->claimant != process && is_alive(mine->claimant); }
+
+// Whether another process of this rank now passes its baton.
+static int is_replaced(void) {
+    if (mine->claimant == process) return 0;
+    if (has_taken_over && lockstep_baton_is_claimed()) return 1;
+    return mine->process != process && is_alive(mine->process);
 }
 
 // Takes a rank that was sent here into the ring.
@@ -98,23 +120,27 @@ static Seat *successor(void) {
     return seat;
 }
 
-// Whether the baton may pass from this thread. It must not while the rank has the board's lock.
-void lockstep_baton_allow(int allowed) {
-    if (!mine) return;
+static void allow(int allowed) {
     may_pass = 0;
     shut_inbox();
     int is_alone = seats + mine->next == mine;
     if (allowed && is_alone && mine->may_roam && mine->may_run) mine->inbox = OPEN;
-    if ((may_pass = allowed)) mine->process = process;
-    static int is_timed;
+    may_pass = allowed;
     int was_timed = is_timed;
     is_timed = allowed && (!is_alone || mine->may_roam);
     if (is_timed || was_timed) time_slice(is_timed);
 }
 
+// Whether the baton may pass from this thread. It must not while the rank has the board's lock.
+void lockstep_baton_allow(int allowed) {
+    if (!mine) return;
+    if (allowed) mine->process = process;
+    allow(allowed);
+}
+
 void lockstep_baton_give(Seat *seat) {
     seat->may_run = 1;
-    syscall(SYS_futex, &seat->may_run, FUTEX_WAKE, 1);
+    syscall(SYS_futex, &seat->may_run, FUTEX_WAKE, INT_MAX);  // A shell may sleep there too.
 }
 
 static void give_on(void) {
@@ -123,9 +149,10 @@ static void give_on(void) {
     lockstep_baton_give(next);
 }
 
-void lockstep_baton_await(void) {
+static void await_baton(void) {
     mine->thread = own_thread, mine->is_asleep = 1;
-    while (!mine->may_run) syscall(SYS_futex, &mine->may_run, FUTEX_WAIT, 0, NULL);
+    while (!mine->may_run && !is_replaced()) syscall(SYS_futex, &mine->may_run, FUTEX_WAIT, 0, NULL);
+    if ((may_pass = is_replaced())) return time_slice(1);
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
@@ -134,29 +161,41 @@ void lockstep_baton_await(void) {
     mine->awaits_guest = 0;
     mine->taken_ns = lockstep_now_ns();
     successor();
-    lockstep_baton_allow(1);
+    allow(1);
+}
+
+// For a turn.
+void lockstep_baton_await(void) {
+    mine->process = process;
+    mine->has_monitor = 1;
+    await_baton();
+    int is_sharing = seats + mine->next != mine || mine->may_roam;
+    mine->has_monitor = is_sharing && lockstep_company_works();
+}
+
+// A process that has just started takes the place of another, which may have given the baton away.
+void lockstep_baton_take_over(void) {
+    has_taken_over = 1;
+    mine->process = process;
+    while (is_alive(mine->passer)) syscall(SYS_sched_yield);
+    if (mine->may_run) lockstep_baton_allow(1);
+    else await_baton();
 }
 
 // Leaves the ring until the next turn.
 void lockstep_baton_park(void) {
+    if (!mine->may_run) allow(0), await_baton();  // Its program was killed in its sleep.
     lockstep_baton_allow(0);
     mine->is_parked = 1;
     mine->may_run = 0;
     if (successor() != mine) give_on();
 }
 
-static int is_alive(int pid) {
-    int error = errno, answer = pid && !kill(pid, 0);
-    errno = error;
-    return answer;
-}
-
-int lockstep_baton_is_claimed(void) { return mine->claimant != process && is_alive(mine->claimant); }
-
 // Keeps the baton from the programs that this process starts, and from those beside it in a pipe.
 void lockstep_baton_claim(void) {
-    if (mine) mine->claimant = process;
-    lockstep_baton_allow(1);
+    if (!mine) return;
+    mine->claimant = process;
+    lockstep_baton_take_over();
 }
 
 // Sends the next of the ring to another row, where it runs next. Returns whether it has.
@@ -171,22 +210,34 @@ static int send_away(void) {
     return 1;
 }
 
+// Returns whether the baton has gone.
+static int hand_on(int is_slice_over) {
+    is_slice_over &= mine->inbox == SHUT;
+    allow(0);
+    if (is_slice_over && mine->may_roam && send_away()) return allow(1), 0;
+    mine->may_run = 0;
+    give_on();
+    return 1;
+}
+
 static void pass(int signal) {
     has_missed_slice = !may_pass;
-    if (!may_pass || (mine->process != process && is_alive(mine->process))) return;
-    if (mine->inbox == OPEN) return time_slice(1);
-    int error = errno;
-    int is_slice_over = signal && mine->inbox == SHUT;
-    lockstep_baton_allow(0);
-    if (is_slice_over && mine->may_roam && send_away()) {
-        lockstep_baton_allow(1);
+    if (!may_pass) return;
+    int error = errno, has_gone = 0;
+    if (is_replaced()) {
+        if (!lockstep_baton_is_claimed()) time_slice(1);  // That may end, and leave it to this one.
+    } else if (mine->inbox == OPEN || (signal && !mine->has_monitor && lockstep_company_goes_on())) {
+        time_slice(1);
     } else {
-        mine->may_run = 0;
-        give_on();
-        lockstep_baton_await();
+        mine->passer = process;
+        has_gone = !is_replaced() && (!mine->may_run || hand_on(signal != 0));
+        mine->passer = 0;
     }
+    if (has_gone) await_baton();
     errno = error;
 }
+
+void lockstep_baton_end_slice(void) { pass(BATON_SIGNAL); }
 
 static void leave_to_parent(void) { may_pass = 0; }
 
@@ -198,7 +249,7 @@ int lockstep_baton_join(int fd, int seat) {
     if (seats == MAP_FAILED) return -1;
     mine = seats + seat, process = getpid(), seat_count = file.st_size / sizeof(Seat);
     pthread_atfork(NULL, NULL, leave_to_parent);
-    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMAX - 2};
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = BATON_SIGNAL};
     event._sigev_un._tid = own_thread = syscall(SYS_gettid);
     sigaction(event.sigev_signo, &(struct sigaction){.sa_handler = pass, .sa_flags = SA_RESTART}, NULL);
     return timer_create(CLOCK_MONOTONIC, &event, &timer);

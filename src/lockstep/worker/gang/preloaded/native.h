@@ -4,6 +4,8 @@
 
 #define TAKES_MODE(flags) ((flags) & O_CREAT || ((flags) & O_TMPFILE) == O_TMPFILE)
 
+#define BATON_SIGNAL (SIGRTMAX - 2)
+
 #define NEXT(name) \
     static __typeof__(name) *_Atomic next; \
     if (!next) next = dlsym(RTLD_NEXT, #name)
@@ -23,8 +25,14 @@ void lockstep_note_broken(int error);
 void lockstep_note_hang_up(void);
 int lockstep_baton_is_claimed(void);
 void lockstep_baton_claim(void);
+void lockstep_baton_take_over(void);
 int lockstep_baton_join(int fd, int seat);
 void lockstep_baton_allow(int allowed);
+int lockstep_baton_is_timed(void);
+int64_t lockstep_baton_slice_ns(void);
+void lockstep_baton_end_slice(void);
+int lockstep_company_works(void);
+int lockstep_company_goes_on(void);
 void lockstep_await_core(int core);
 int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns, int64_t *cost_ns);
 void lockstep_watch_socket(int fd, void *caller);
