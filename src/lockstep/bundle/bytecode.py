@@ -2,6 +2,7 @@
 
 import dis
 import inspect
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from types import CodeType, FrameType
@@ -11,6 +12,41 @@ Span = tuple[Position, Position]
 
 CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
 ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR")
+_FUSED = re.compile(r"(\w+?)_((?:LOAD|STORE)_FAST\w*)")  # From Python 3.13 on.
+_BEGIN_WITH_OPERAND = (*ATTRIBUTES, "PUSH_NULL", "BINARY_", "STORE_ATTR", "STORE_S", "DELETE_")
+
+
+def steps_of(code: CodeType) -> list[dis.Instruction]:
+    """Each names one variable at most, so an instruction that does the work of two becomes two."""
+    whole = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    steps, starts = [], set[Position]()
+    for at, step in enumerate(whole):
+        starts.add(span(step)[0])
+        if fused := _FUSED.fullmatch(step.opname):
+            first, second = step.argval
+            place = _place_of_second(step, whole[at + 1 :], starts)
+            steps.append(step._replace(opname=fused[1], argval=first))
+            steps.append(step._replace(opname=fused[2], argval=second, positions=place))
+            starts.add(span(steps[-1])[0])
+        else:
+            steps.append(step)
+    return steps
+
+
+def _place_of_second(
+    fused: dis.Instruction, later: list[dis.Instruction], starts: set[Position]
+) -> dis.Positions | None:
+    """Python keeps only the first's. The second begins where no other does, but what uses it."""
+    (line, _), (_, end) = span(fused)
+    between: list[Position] = []
+    for step in later if fused.opname.partition("_FAST")[2].count("LOAD") else ():
+        if (start := span(step)[0]) in starts or start[0] < line:
+            break
+        if step.opname.startswith(_BEGIN_WITH_OPERAND) and all(start < each for each in between):
+            return dis.Positions(start[0], start[0], start[1], start[1] + len(fused.argval[1]))
+        between.append(start)
+    is_next_operand = fused.opname.startswith("LOAD")
+    return dis.Positions(line, line, end + 1, end + 2) if is_next_operand else fused.positions
 
 
 def span(step: dis.Instruction) -> Span:
@@ -53,10 +89,6 @@ def argument(code: CodeType, steps: list[dis.Instruction], call: int, at: int) -
 def refines(step: dis.Instruction) -> bool:
     """Whether it takes an attribute of the last value, or completes a function that is made."""
     return step.opname in (*ATTRIBUTES, "MAKE_FUNCTION", "SET_FUNCTION_ATTRIBUTE")
-
-
-def names(step: dis.Instruction) -> tuple[str, ...]:
-    return step.argval if isinstance(step.argval, tuple) else (step.argval,)
 
 
 def stores(step: dis.Instruction) -> bool:

@@ -185,7 +185,7 @@ class Footprint:
             elif made:
                 defined = [*with_inner(made)][1:] if is_class(made) else [made]
             elif stores(step):
-                self._bound[_variable(space, step, bytecode.names(step)[0])] += defined
+                self._bound[_variable(space, step, step.argval)] += defined
                 if is_counted and not defined:
                     reader.store(at)
                 defined = []
@@ -195,7 +195,7 @@ class Footprint:
                 reader.call(at)
             elif name == "POP_TOP":
                 defined = []
-            if is_counted and name.startswith(("LOAD_", "STORE_FAST_")):
+            if is_counted and name.startswith("LOAD_"):
                 yield at, step, made
 
     def _is_only_call(self, callee: CodeType, place: object) -> bool:
@@ -223,8 +223,7 @@ class Footprint:
             return []  # It only goes into a closure.
         elif not bytecode.is_local(step):
             return []
-        *others, last = bytecode.names(step)
-        values += self._bound[_variable(space, step, last)]
+        values += self._bound[_variable(space, step, step.argval)]
         values = [*{id(each): each for each in values}.values()]
         for after in steps[at + 1 :]:
             if after.opname == "STORE_ATTR":  # `reach` compares the variables of such modules.
@@ -234,9 +233,7 @@ class Footprint:
             values = [
                 part for each in values for part in self._attribute(each, after.argval, space)
             ]
-        return values + [
-            each for name in others for each in self._bound[_variable(space, step, name)]
-        ]
+        return values
 
     def _earlier(self, space: Space, name: str) -> list[Any]:
         module = self.scope.own.get(id(space))

@@ -88,7 +88,7 @@ class Reader:
         self, ways: Ways, code: CodeType, space: dict[str, Any], is_own: Callable[[str], bool]
     ) -> None:
         self._ways, self._code, self._space, self._is_own = ways, code, space, is_own
-        self.steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+        self.steps = bytecode.steps_of(code)
         self._calls = [at for at, each in enumerate(self.steps) if each.opname in bytecode.CALLS]
         self._targets = dict(bytecode.targets(self.steps))
         self.callees: dict[Position, list[Any]] = {
@@ -233,8 +233,7 @@ class Reader:
         if bytecode.is_global(step):
             is_attribute = step.opname == "STORE_NAME" and self._code.co_name != "<module>"
             return [(id(self._space), step.argval), *[step.argval] * is_attribute]
-        names = bytecode.names(step) if bytecode.is_local(step) else ()
-        return [self._variable(self._code, name) for name in names]
+        return [self._variable(self._code, step.argval)] if bytecode.is_local(step) else []
 
     @staticmethod
     def _variable(code: CodeType, name: str) -> Place:

@@ -30,6 +30,8 @@ class Rows(NamedTuple):
 
 
 class Dump:
+    _is_binary = False  # For one that an earlier release has stored.
+
     def __init__(
         self, system: System, names: list[str] | None, workshop: Workshop, is_binary: bool
     ) -> None:

@@ -165,6 +165,9 @@ class System:
     is_triclinic: bool = False
     """As LAMMPS has it, even if it is upright now. Without a history, it may then have flipped."""
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update({"history": None} | state)  # Before 0.9.2, none was told.
+
     @property
     def prism(self) -> Prism:
         return Prism(self.origin, self.lengths, self.tilts)
