@@ -72,8 +72,8 @@ def local(tmp_path):
         yield local
 
 
-def submit(local, folder, falter, steps=5, floods=True, **limits):
-    path = gang(folder, SUMMING % (floods, falter), PARTITIONS, steps, **OPTIONS)
+def submit(local, folder, falter, steps=5, floods=True, more="", **limits):
+    path = gang(folder, SUMMING % (floods, falter) + more, PARTITIONS, steps, **OPTIONS)
     cluster = lockstep.Cluster(Leader(local.access))
     eventually(lambda: len(cluster.status().nodes) == 3)
     # With moves, a node that seems slow on a crowded machine would lose its ranks.
@@ -128,6 +128,40 @@ def test_a_rank_that_cannot_last_is_replaced_at_no_further_cost(local, tmp_path,
     stuck_rank(tmp_path).kill()
     assert values(run) == expected(5)
     assert sum(len(each) > 1 for each in launches(tmp_path)) == 2
+    assert run.status().record.totals.recoveries == 1
+
+
+# It draws from the file's seed before its first step, and has a monitor throughout.
+MONITORED = """
+import random, threading
+from lockstep.linux.syscalls import signal_trees
+np.random.seed(1), random.seed(2)
+summing = main
+
+def main(rank):
+    (HERE / f"drew {np.random.random()} {random.random()}").touch()
+    is_over = threading.Event()
+    child = subprocess.Popen(["sh", "-c", "while sleep 0.1; do :; done"])
+    (thread := threading.Thread(target=is_over.wait, args=[1000])).start()
+    try:
+        summing(rank)
+    finally:
+        left = "nothing" if rank.first_step else %r
+        if left != "child":
+            signal_trees([child.pid], signal.SIGKILL), child.wait()
+        if left != "thread":
+            is_over.set(), thread.join()
+"""
+
+
+@pytest.mark.parametrize("left", ["nothing", "child", "thread"])
+def test_a_second_call_of_main_begins_like_the_first(local, tmp_path, left):
+    """Ranks whose first call has left something behind are replaced."""
+    run = submit(local, tmp_path, "stand_still(rank)", more=MONITORED % left)
+    stuck_rank(tmp_path).kill()
+    assert values(run) == expected(5)
+    assert len([*tmp_path.glob("drew *")]) == 1
+    assert sum(len(each) > 1 for each in launches(tmp_path)) == 4 * (left == "nothing")
     assert run.status().record.totals.recoveries == 1
 
 

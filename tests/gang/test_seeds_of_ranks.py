@@ -9,18 +9,20 @@ import pytest
 import lockstep
 from tests.cluster import rig
 
+DRAWS = "first(), second()"
 PROGRAM = """
 import random, numpy as np, lockstep
 
 def seed():
     np.random.seed(42), random.seed(42)
 
+first, second = np.random.random, random.random
 {top}
-np.random.random(), random.random()
+{draws}
 
 def main(rank):
     for step in rank.steps():
-        step.save("x", [np.random.random(), random.random()])
+        step.save("x", [first(), second()])
 
 program = lockstep.Program(
     simulate=lockstep.Gang(main, mpi=False), warm_up={warm_up}, partitions=2, steps=1,
@@ -31,8 +33,10 @@ program = lockstep.Program(
 
 @pytest.fixture(params=["inline", "on nodes"])
 def drawn(request, tmp_path):
-    def run(top="", warm_up="dict"):
-        (file := tmp_path / "draw.py").write_text(PROGRAM.format(top=top, warm_up=warm_up))
+    def run(top="", warm_up="dict", draws=DRAWS):
+        (file := tmp_path / "draw.py").write_text(
+            PROGRAM.format(top=top, warm_up=warm_up, draws=draws)
+        )
         if request.param == "inline":
             result = json.loads(rig.lockstep("run", file, "--inline").stdout)
         else:
@@ -49,6 +53,16 @@ def test_a_programs_seeds_hold_in_each_rank(drawn, where, draws):
     generators = np.random.RandomState(42), random.Random(42)
     numbers = [[each.random() for each in generators] for _ in range(draws)]
     assert drawn(**where) == [numbers[-1]] * 2
+
+
+@pytest.mark.parametrize(
+    "make", ["np.random.default_rng({})", "np.random.RandomState({})", "random.Random({})"]
+)
+def test_only_an_unseeded_generator_of_the_file_is_each_rank_s_own(drawn, make):
+    top = f"first, second = {make.format('')}.random, {make.format(1)}.random"
+    skipping = "RandomState" in make  # Its draws could not be told from a state that was set.
+    own, seeded = zip(*drawn(top=top, draws="" if skipping else DRAWS), strict=True)
+    assert len({*own}) == 2 and len({*seeded}) == 1
 
 
 def test_without_a_seed_each_rank_draws_its_own(drawn):

@@ -161,8 +161,20 @@ def load(folder: Path) -> Program:
                 f"the program was submitted with {name} {wanted}, but this node has {found}: "
                 "after an upgrade, resume with the program's file"
             )
+    environment = dict(os.environ)
+    program = load_unchecked(folder, manifest)
+    _require_same_meaning(program, manifest, is_older)
+    variables.require_same(manifest.variables, manifest.other_files, environment)
+    if is_older:  # No command has shown what this release makes of the program.
+        news = [f"lockstep: {submitted}, and goes on under {__version__}", program.description]
+        print(*filter(None, news), sep="\n", file=sys.stderr, flush=True)
+    return program
+
+
+def load_unchecked(folder: Path, manifest: Manifest | None = None) -> Program:
+    manifest = manifest or read_manifest((folder / MANIFEST_NAME).read_bytes())
     parameters.given, findings.unzipped = manifest.parameters, folder.resolve()
-    parallel.processes_max, environment = 1, dict(os.environ)
+    parallel.processes_max = 1
     os.environ.update(earlier_settings.variables(manifest.library_settings))
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
@@ -172,11 +184,6 @@ def load(folder: Path) -> Program:
         inputs = {name: folder.resolve() / each.path for name, each in manifest.inputs.items()}
         program = loading.load(folder / manifest.entry, inputs, manifest)
         library_settings.apply(manifest.library_settings, manifest.packages)
-    _require_same_meaning(program, manifest, is_older)
-    variables.require_same(manifest.variables, manifest.other_files, environment)
-    if is_older:  # No command has shown what this release makes of the program.
-        news = [f"lockstep: {submitted}, and goes on under {__version__}", program.description]
-        print(*filter(None, news), sep="\n", file=sys.stderr, flush=True)
     return program
 
 

@@ -15,7 +15,7 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.bundle import leftovers, loading, opened, reloading, sealing, seeds
+from lockstep.bundle import leftovers, loading, opened, reloading, sealing, seeds, spawned
 from lockstep.bundle.factory import Factory
 from lockstep.bundle.imports import Imports
 from lockstep.client import rank_count, seeded
@@ -193,6 +193,7 @@ def inline_results(
         program = source.load() if isinstance(source, Factory) else loading.load(path)
     error = spoilt(doubts.inherited({*read, *loading.inputs().values()}))
     program.check()
+    spawned.allow(path)
     results = _Runner(program, True, steering).results(with_files)
     path, origin = path.resolve(), loading.origin
     with contextlib.closing(results):

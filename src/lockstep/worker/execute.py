@@ -4,7 +4,6 @@ import contextlib
 import errno
 import functools
 import os
-import sys
 import threading
 import traceback
 from collections.abc import Mapping, Sequence
@@ -106,12 +105,6 @@ def describe(error: BaseException) -> str:
     text += _CONFINED * (MEMORY_VARIABLE in os.environ and "Permission denied" in text)
     half = _ERROR_CHARS_MAX // 2
     return text if len(text) <= _ERROR_CHARS_MAX else f"{text[:half]}\n...\n{text[-half:]}"
-
-
-def reseed() -> None:
-    """After a fork, or every process would draw the same numbers. Python's own reseeds itself."""
-    if numbers := sys.modules.get("numpy.random"):
-        numbers.seed()
 
 
 def _end_child(error: BaseException | None) -> NoReturn:

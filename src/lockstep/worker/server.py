@@ -19,7 +19,7 @@ from pathlib import Path
 from msgspec import json, structs
 
 from lockstep.board import Gates
-from lockstep.bundle import bundle, sealing, seeds, stored
+from lockstep.bundle import bundle, sealing, seeds, spawned, stored
 from lockstep.errors import LockstepError
 from lockstep.linux import lineage, oom, syscalls
 from lockstep.model import symbols
@@ -29,7 +29,7 @@ from lockstep.model.unfold import bundled_sides
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.release import release
-from lockstep.worker import canonical, execute, orphans, prints, threads
+from lockstep.worker import canonical, execute, inheritance, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
@@ -121,6 +121,7 @@ def _load(folder: Path) -> Program:
     with bundle.users_errors(), seeds.noting():
         program.warm_up()
     symbols.table = sealing.table_of(program, folder.resolve())
+    spawned.allow(folder)
     stored.file = bundle.entry_of(folder)
     canonical.bundle_folder = str(folder.resolve())
     return program
@@ -143,6 +144,8 @@ class _Server:
         self._launchers: set[int] = set()
         self._orphans = orphans.Orphans()
         self._workers: dict[int, int] = {}
+        self._timeout_s = socket.getdefaulttimeout()  # The program's, and not for our sockets.
+        socket.setdefaulttimeout(None)
         self._signals, self._signal_sink = socket.socketpair()
 
     def run(self) -> None:
@@ -185,7 +188,7 @@ class _Server:
                 inherited.close()
             link.set_inheritable(False)
             memory.set_inheritable(False)
-            execute.reseed()
+            inheritance.renew()
             # Before the program starts its threads, which inherit both.
             if request.cpu is not None:
                 os.sched_setaffinity(0, {request.cpu})
@@ -208,6 +211,7 @@ class _Server:
             os._exit(1)
 
     def _loaded(self) -> Program:
+        socket.setdefaulttimeout(self._timeout_s)
         return self._program or _load(self._folder)
 
     def _reap(self) -> None:

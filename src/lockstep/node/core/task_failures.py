@@ -76,6 +76,8 @@ class TaskFailures:
         if isinstance(item, StolenTask):
             run.attempt.shipping.give_back(item, [], None)
             return
+        if out_of_memory and not run.attempt.board.refused:  # The machine itself has refused.
+            tries, may_be_local = max(tries, CRASHES_MAX), True
         if isinstance(item, GangTurn) and run.attempt.gang:
             if not (out_of_memory and run.retreats()):
                 run.attempt.gang.on_lost(item, error, tries)

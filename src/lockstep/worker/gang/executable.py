@@ -45,6 +45,8 @@ def execute(
     `settle` waits for that process's threads, and looks at its timers.
     """
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    for end in (ours, theirs):
+        end.setblocking(True)  # The program may have set a default time-out.
     exchange = _Exchange(rank)
     fds = [theirs.fileno(), exchange.fd, seat[0]]
     given = (*fds, seat[1], rank.first_step, exchange.restore(), exchange.folder)

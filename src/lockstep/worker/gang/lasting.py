@@ -17,6 +17,10 @@ class Dismissed(BaseException):
     """Ends the launcher, with its ranks."""
 
 
+class Unfit(BaseException):
+    """A thread or a process of the last `main` is still there, so the launch needs new ranks."""
+
+
 class Deadline:
     """For ranks to leave a step. Time in which they wait for a CPU does not count."""
 

@@ -27,7 +27,7 @@ from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
 from lockstep.protocol.gang import LACKS_FILES, Launch, RankReport, unfinished_in
 from lockstep.protocol.layout import unpack_indices
-from lockstep.worker import execute, orphans
+from lockstep.worker import inheritance, orphans
 from lockstep.worker.gang import baton, lasting, proc
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.files import audit, luggage, markers, mending
@@ -65,7 +65,8 @@ _STOPPED_LOOKS_MAX = 3
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
-    "Lockstep starts MPICH, libraries that derive from it, and Open MPI 5"
+    "Lockstep starts MPICH, libraries that derive from it, and Open MPI 5. A script that starts a "
+    "program with Open MPI must get that program as an argument"
 )
 
 
@@ -222,7 +223,10 @@ class Launcher:
         self._send_all(work.Abandon())
         self.seating.wake(may_queue=False)
         self.seating.close()
-        self._await_reports(turn)
+        reports = self._await_reports(turn)
+        if self._helpers() or any(each.has_left for each in reports):
+            raise lasting.Unfit
+        self._audit.begin_again()
         lasting.empty(self._folder)
         self._batons.forget()
         self._launch, (self._ranks, self._count), self._has_lasted = launch, _ranks_of(launch), True
@@ -310,7 +314,7 @@ class Launcher:
             for stream in streams:
                 stream.adopt()
             self._close_links()
-            execute.reseed()
+            inheritance.renew()
             seeds.restore()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
             if not self._launch.is_trial:  # The other gang may be writing those files.
@@ -402,6 +406,8 @@ class Launcher:
             reply.tries = work.BREAKS_MAX  # Also on one host, where another node may have died.
         elif self._wiring.is_on_one_host and reply.tries < work.CRASHES_MAX:
             reply.tries = 1  # No network can have caused it.
+        if self._scratch.is_lost():
+            reply.tries = max(reply.tries, work.CRASHES_MAX)
         reply.tries = max(reply.tries, 2 * self._has_lasted)  # New processes get a try too.
         return reply
 

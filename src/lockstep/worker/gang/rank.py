@@ -6,14 +6,16 @@ import gc
 import os
 import shutil
 import socket
+import threading
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
 
 from lockstep.board import Attachment, WorkerHandle
+from lockstep.bundle import seeds
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context
 from lockstep.model.gang import Gang, Rank, RankLink, RankStep
@@ -36,7 +38,7 @@ from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe, proc
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
-from lockstep.worker.gang.files.jobs import Threads, idle_workers
+from lockstep.worker.gang.files.jobs import Threads, idle_workers, is_the_programs
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.timers import Setting, Timers, read_own
 from lockstep.worker.gang.links.door import Doorway
@@ -103,11 +105,9 @@ class RankProcess(Rank):
         doorway: Doorway,
     ) -> None:
         self._batons, self._seat, self._pid = batons, seat, os.getpid()
-        self._streams, self._exit_handlers, self._threads = streams, ExitHandlers(), Threads()
-        self._timers = Timers()
+        self._streams, self._exit_handlers = streams, ExitHandlers()
         self._open_files: list[OpenFile] = []
         self._child_files: list[OpenFile] = []
-        self._kept_open: set[bytes] = set()
         self.scratch, self._doorway = scratch, doorway
         if any(part.startswith(WORKING_PREFIX) for part in Path.cwd().parts):
             self.working_folder = Path.cwd()
@@ -146,7 +146,7 @@ class RankProcess(Rank):
         self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
         self.all_are_idle, self.is_retry, self.replay_may_differ = False, True, False
         self._is_meshed = False
-        self._timers.forget()
+        self._threads, self._timers, self._kept_open = Threads(), Timers(), set[bytes]()
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
@@ -166,8 +166,9 @@ class RankProcess(Rank):
                 hosts = self._launch.hosts
                 mpi_library.set_up(mpi_library.settings(hosts, hosts[self._launch.node]) | wiring)
                 self._join_pmix(mpi_library.pmix_for())
+            threads = {*threading.enumerate()}
             while self._is_cut_short(gang, program.steps):
-                self._await_launch()
+                self._await_launch(threads)
 
         self.finish(main)
 
@@ -186,17 +187,21 @@ class RankProcess(Rank):
     def _is_void(self) -> bool:
         return self._batons.is_void(self._seat) and os.getpid() == self._pid
 
-    def _await_launch(self) -> None:
+    def _await_launch(self, first_threads: Set[threading.Thread]) -> None:
+        """The next call of `main` begins like the first, or else in a new process."""
         if self._step:
             self._step._keep, self._step = None, None
         self._report, self._probe_due = RankReport(), None
         gc.collect()
+        self._report.has_left = any(map(is_the_programs, {*threading.enumerate()} - first_threads))
         while not isinstance(order := self._park(), Relaunch):
             pass
         os.close(self._source.board_fd)
         os.close(self._source.arena_fd)
         launch = msgspec.msgpack.decode(Path(order.launch_file).read_bytes(), type=Launch)
         self._enter(Handover(self._launcher.socket).take(order.attach), launch)
+        seeds.renew()
+        seeds.restore()
 
     def finish(self, rest: Callable[[], object]) -> NoReturn:
         pid = os.getpid()
@@ -293,8 +298,9 @@ class RankProcess(Rank):
             raise ProgramError("execute() takes a list: the program, and then its arguments")
         if (program := shutil.which(command[0])) is None:
             raise ProgramError(f"there is no executable file {command[0]} on this node")
-        self._join_pmix(mpi_library.pmix_for(str(program)))
-        mpi_library.adapt_to(str(program))
+        for each in filter(None, (program, *map(shutil.which, command[1:]))):  # Behind `env`, say.
+            self._join_pmix(mpi_library.pmix_for(str(each)))
+            mpi_library.adapt_to(str(each))
         self._has_executed = True
         seat = self._batons.fd, self._seat
         executable.execute(self, [*map(str, command)], seat, self._on_child, self._settle)

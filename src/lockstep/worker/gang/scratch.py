@@ -36,6 +36,13 @@ class Scratch:
         )
         self._lock = locks.hold_folder(self.path)
 
+    def is_lost(self) -> bool:
+        """Whether something has removed it, as logind may when the account's last session ends."""
+        try:
+            return not os.path.samestat(os.fstat(self._lock), self.path.stat())
+        except OSError:
+            return True
+
     def shortage(self) -> str:
         """A remark for a crash. A page that a mapped file cannot get is a bus error."""
         is_full = shutil.disk_usage(_ROOT).free < _FULL_BYTES

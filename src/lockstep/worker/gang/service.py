@@ -11,7 +11,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.gang.lasting import Dismissed
+from lockstep.worker.gang.lasting import Dismissed, Unfit
 from lockstep.worker.gang.launcher import Agent, Launcher
 from lockstep.worker.gang.messages import receive
 from lockstep.worker.gang.mpi.meetings import is_of_a_meeting
@@ -70,8 +70,10 @@ class Service:
                 self._launcher = Launcher(self._program, attach, turn, self._fence, agent)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._hear)
             return self._launcher.turn(turn)
+        except Unfit:
+            return self._take(turn, attach, is_sound=False)
         except Exception as error:
-            tries = work.CRASHES_MAX if execute.may_be_local(error) else 1
+            tries = work.CRASHES_MAX if isinstance(error, OSError) else 1  # No user's code ran.
             return work.Raised(execute.describe(error), tries=tries)
 
     def _tell(self, news: work.Fenced | work.Straggling | work.Vacated) -> None:

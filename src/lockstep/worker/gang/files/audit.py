@@ -92,6 +92,10 @@ class Audit:
         self._own_input = descriptors.target_of(os.getpid(), 0)
         self._kept_open: list[Path] = []
 
+    def begin_again(self) -> None:
+        """For a further call of `main`."""
+        self._jobs = jobs.Jobs(self._pause, jobs.name_of_process)
+
     def keep_open(self, paths: Iterable[bytes]) -> None:
         self._kept_open = [Path(os.fsdecode(each)) for each in paths]
 

@@ -113,7 +113,7 @@ class Threads:
     def _at_work(self, program: int, kept: Collection[Path]) -> set[Sign]:
         threads = {each.native_id: each for each in threading.enumerate() if each.native_id}
         ids = {*filter(_is_marked, {*proc.threads_of([program])} - {program, *threads})}
-        ids |= {number for number, each in threads.items() if _is_the_programs(each)}
+        ids |= {number for number, each in threads.items() if is_the_programs(each)}
         groups = {each: functools.partial(_with_children, each, kept) for each in ids}
         pids = {pid for has_tasks, pids in _pools() if has_tasks for pid in pids}
         if ids or self._jobs.expects_some():
@@ -173,7 +173,7 @@ def _is_marked(thread: int) -> bool:
     return is_new or blocked & (_OWN_BIT | _OTHER_BIT) == _OWN_BIT
 
 
-def _is_the_programs(thread: threading.Thread) -> bool:
+def is_the_programs(thread: threading.Thread) -> bool:
     module = getattr(getattr(thread, "_target", None), "__module__", None)
     return thread is not threading.current_thread() and not str(module).startswith("lockstep.")
 

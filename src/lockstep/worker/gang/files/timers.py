@@ -51,10 +51,6 @@ class Timers:
         self.promised: set[int] = set()  # Signals.
         self._first: dict[int, dict[int, Setting]] = {}
 
-    def forget(self) -> None:
-        """The program begins anew."""
-        self._first.clear()
-
     @contextlib.contextmanager
     def checked(self, program: int, read: Callable[[int], Setting]) -> Iterator[None]:
         """Around the wait for its threads, which a timer may wake, and which may set one."""

@@ -27,7 +27,8 @@ class Directory:
     """A client of the launcher's `Pmi`."""
 
     def __init__(self, fd: int) -> None:
-        self._link = socket.socket(fileno=fd).makefile("rwb")
+        (link := socket.socket(fileno=fd)).setblocking(True)  # Whatever default the program has.
+        self._link = link.makefile("rwb")
 
     def put(self, key: str, value: bytes) -> None:
         self.ask(b"put key=%s value=%s" % (key.encode(), base64.b64encode(value)))
@@ -56,6 +57,7 @@ class Mesh:
         self._is_on_one_host = len({*launch.hosts}) == 1
         if self._is_on_one_host:
             listener = socket.create_server((_LOOPBACK, 0), backlog=4096)
+            listener.setblocking(True)
             directory.put(f"port-{rank}", b"%d" % listener.getsockname()[1])
         else:
             listener = doorway.dup()

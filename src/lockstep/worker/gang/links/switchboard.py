@@ -177,7 +177,7 @@ class Switchboard:
     def _dial(self, line: Line) -> None:
         received, line.calls = line.hang_up(), line.calls + 1
         host, port, knock = self._addresses[line.peer]
-        with socket.create_connection((host, port)) as connection:
+        with socket.create_connection((host, port), None) as connection:
             _tune(connection)
             connection.sendall(knock)
             self._greet(connection, line, line.calls, received)

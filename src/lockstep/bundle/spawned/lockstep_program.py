@@ -1,0 +1,3 @@
+from lockstep.bundle import spawned
+
+spawned.load()

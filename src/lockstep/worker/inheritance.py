@@ -1,0 +1,30 @@
+"""Gives a forked worker or rank what it would have of its own, had it loaded the program itself."""
+
+import contextlib
+import fcntl
+import io
+import os
+import stat
+from pathlib import Path
+
+from lockstep.bundle import seeds
+
+
+def renew() -> None:
+    """Right after the fork."""
+    seeds.renew()
+    for fd in map(int, os.listdir("/proc/self/fd")):  # noqa: PTH208
+        with contextlib.suppress(OSError):  # It was the listing's own, or cannot be opened again.
+            _take_own_position(fd)
+
+
+def _take_own_position(fd: int) -> None:
+    """In a file that is open for reading. Those who write to one must go on sharing theirs."""
+    flags = fcntl.fcntl(fd, fcntl.F_GETFL)
+    if flags & (os.O_ACCMODE | os.O_PATH) != os.O_RDONLY or not stat.S_ISREG(os.fstat(fd).st_mode):
+        return
+    if b"\nlock:" in Path(f"/proc/self/fdinfo/{fd}").read_bytes():
+        os.dup(fd)  # It keeps the lock.
+    with io.FileIO(os.open(f"/proc/self/fd/{fd}", flags & ~os.O_NOFOLLOW)) as own:
+        own.seek(os.lseek(fd, 0, os.SEEK_CUR))
+        os.dup2(own.fileno(), fd, inheritable=os.get_inheritable(fd))
