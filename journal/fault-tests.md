@@ -100,5 +100,5 @@ The record went to the checkers, and each output had to have the bytes of a run 
 - **`--healing 8500321`** reports a deleted piece, and nothing was deleted. The fault flipped bits while an fsync was under way, whose earlier image then undid them on the simulated disk. The next fsync wrote them from the cache, and the checker took that for a deletion. The simulated disk is not mended.
 - **`--healing --malleable 8000131`** seemed to hang, and passes after 176 s of a CPU.
 - **Eight reproducers fail.** Five compare two ranks with LAMMPS on one, as they did before this release. Three of those were seen to equal it on two, and one to equal it with `velocity ... loop geom`. One expects strain's former reference, one expects no wait after a power cut, and one finished only 88 of its 160 runs in time, with no leak. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
-- **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`.
+- **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`. `tests/worker/test_process_trees.py` now takes the mean of many counts instead.
 - **Not done:** P4 and P5 on an idle machine, DeePMD, and faults on separate machines.

@@ -23,7 +23,7 @@ Each core has a *gate* in shared memory (`board/gate.h`). A worker of a gang's r
   Nothing tells us when MPI's message comes, so polling is the only way that works for any library. A message waits for half a loan on average.
 - **Guests move to where the waits are.** A rank without a guest runs one that has stood still for 5 ms. Otherwise the busiest rank's guest would hold up its result for the whole step.
 - **No guest is suspended under the board's lock.** The handler tries again 50 µs later.
-- **A task with threads or child processes gets no loans,** since they would run on. It is [frozen](suspending-tasks.md#threads-and-child-processes) for the turn, and the gang takes turns from then on. One that blocks the signal keeps the core until it ends.
+- **Only [bundled tasks](suspending-tasks.md#only-bundled-tasks-are-suspended) are guests.** One with threads or child processes keeps the core until it ends, since they would run on, and the gang takes turns from then on. A rank that waits for it is not taken to hang.
   A thread that an earlier task has left does not count while its CPU time stands still. Reading each thread's state would be exact, and cost 10 µs a thread in every loan.
 - **Before a run is stopped for another,** the agent bars further loans and waits for the present ones. A guest that is stopped under the board's lock would cost a recovery.
 - **In the core table** the turn holds a second row of each core, and guests do not count as running. Their suspended time, which the gates count, is taken out of their costs and ages, or the node would seem slow and the task hung.
@@ -74,6 +74,6 @@ The second misses its goal of 1.1. Its ranks still wait for 0.49 of the time, an
 
 ## What a user sees
 
-Under `auto`, on a node that no other run shares, a rank that waits lends its core to the analysis of the step before, and has it back within about 0.25 ms. The rest of that analysis runs between two steps, so a result can be a step late.
-Lending stops once a task has had threads or child processes, or ranks keep sleeping, and the node's log says so. Time in `sched_yield`, where MPI waits, does not count as useful.
+Under `auto`, on a node that no other run shares, a rank that waits lends its core to the bundled analysis of the step before, and has it back within about 0.25 ms. The rest of that analysis runs between two steps, so a result can be a step late.
+Lending stops once a task has had threads or child processes, and the node's log says so. Time in `sched_yield`, where MPI waits, does not count as useful.
 If the ranks leave a core on each node, steps of under 2 s follow each other without a pause while the analysis keeps up.

@@ -9,7 +9,7 @@ Even the unfolding of the lost step waited 10 s for a core, so the healed node h
 
 | Option | Outcome |
 |---|---|
-| Kill the task of the later step | It works for tasks with threads too. But a recovery would again cost [costly tasks](cheaper-recovery.md) their work, hours of it at worst. Not built. |
+| Kill the task of the later step | It works for tasks with threads too. But a recovery would again cost [costly tasks](cheaper-recovery.md) their work, hours of it at worst. Users' tasks now get this, [up to 15 s](#only-bundled-tasks-are-suspended). |
 | Suspend analysis tasks for simulation tasks, as first designed | It misses the case above, in which the task in the way is a simulation's. |
 | **Suspend any long task of a later step, for a task that the overdue result needs** | Chosen. |
 
@@ -33,11 +33,33 @@ P5 wants each to finish a task of each program, and one task may be all that is 
 - A healed owner gave away its only task, by a count of partitions. It now keeps one of each program until it has finished one, and shares it.
 - A second node that asked for a share ended the first one's. A task may now have several.
 
-## Threads and child processes
+## Only bundled tasks are suspended
 
-A task's own sleep does not stop them, so such a task at first kept its core. That left a miss of P5, and a rank that waited for one was taken to hang.
-The agent or the launcher now *freezes* it with `SIGSTOP`, with all that it has started. The gate counts its threads that have the board's lock. If one has, it goes on and is tried again.
-A frozen task gets no loans, since each would cost two signals for every thread.
+0.10.0 suspended any task. One with threads or children was *frozen* with `SIGSTOP`, and *relieved* now and then, in case it held a lock. [Users' code noticed](bugs/suspension-changed-users-results.md) in five ways, each of which had a narrow remedy.
+
+| Option | Outcome |
+|---|---|
+| Mend each way: stop parents first, drop `PYTHONUNBUFFERED`, repeat a task that raises after a stop | A time limit that is caught, or a short write that is ignored, still gives another answer in silence. Not built. |
+| A cgroup's freezer, or `ptrace` | A parent does not see it, but writes are still cut short and clocks run on. It also needs rights that an account may lack. Not built. |
+| Suspend nothing | The script of the main job would lose the 12% of [lending](lending-cores.md). |
+| Tell by the pickle of each call whether it names a user's code | It needs a list of harmless libraries, and a user's `analyse` would still run as a guest. Not built. |
+| **A task is bundled if Lockstep's own function has declared it, and it wraps no function of a user's** | Chosen. The graph records that, and it travels with a shipped call. |
+
+Workers on a shift take tasks without the agent, so a user's function within a bundled analysis stays off the board. A steered step may load a user's file, so its unfolding is no guest either.
+A user's own `analyse` counts as the user's with all its tasks, also the toolkit's. Freezing single tasks and relief are gone, since no bundled task takes a lock. One with threads, as OVITO's, keeps its core.
+
+**For an overdue result,** a task that cannot be suspended is ended, if it has run for under the 15 s that P5 covers. Its core goes straight to the urgent task, and it does not begin again before that result. The simulated heals with tasks of 14 s and 12 s all keep the 30 s in this way too.
+
+**For another run,** all of a run's processes still stand still, since a hung task must not keep its cores.
+
+| Option | Outcome |
+|---|---|
+| Go on afterwards, if the task had no child and was in no system call | Its clock has still jumped by 30 s. |
+| End the task, and spare the next try for twice as long | A hung task on a single core would leave the other run 30 s in 60, 120, 240 and so on. |
+| Let it go on, drop its outputs, and repeat it unfrozen | A hung task takes turns as before. But a task of hours would always run twice, even where its run keeps cores of its own. |
+| **End it the first time, and do the last if its step is frozen again** | Chosen. On a node with cores for both runs, the first time is the only one. |
+
+On one shared core, a task of 100 s thus costs 230 s. A gang's turn counts as a user's code, and is repeated by a recovery. Nothing of a user's is frozen before it has run for 30 s.
 
 ## The simulation takes its cores back
 

@@ -153,6 +153,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`partitions = 2 * lockstep.rank_count()` failed the run](arithmetic-on-the-rank-count.md)
 - [A stop lost the file of a background job that was still computing](background-job-lost-its-file.md)
 - [A program's barrier was answered by a rank that had left](barrier-met-the-end-of-a-turn.md)
+- [The sleeps and polls of ranks that share cores ended early](baton-cut-sleeps-short.md)
 - [`system()` before `lockstep_init` hung ranks that share a core](child-takes-the-baton.md)
 - [A rank's children died too early, or never](children-of-ranks.md)
 - [On a cluster, a compressed log from the top of a gang's file reached the node's log compressed](compressed-log-is-printed-compressed.md)
@@ -171,6 +172,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
 - [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
+- [A loan that did not end got a sound node set aside](late-loans-accused-nodes.md)
 - [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
 - [A library's file passed for a flushed one](library-passed-for-a-flushed-file.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
@@ -181,6 +183,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
 - [A stop lost what a Fortran unit of `newunit` held](newunit-was-never-flushed.md)
 - [An older result let a gang suspend a healed node's first analysis](older-result-let-a-gang-suspend-a-healed-node.md)
+- [A program with Open MPI failed behind `env` or a script](open-mpi-behind-a-wrapper.md)
 - [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
@@ -197,10 +200,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A result's `run_ended` skipped what follows the ranks' loop](run-ended-skips-the-ranks-end.md)
 - [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
+- [A lasting rank's second `main` did not begin like the first](second-main-began-otherwise.md)
 - [A seed at the top of a gang's file was dropped](seed-at-the-top-was-dropped-in-ranks.md)
+- [Compiled ranks behind a script hung when they shared cores](shell-kept-the-baton.md)
 - [A finished gang failed if one rank worked on for 30 s](slow-farewell.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 - [With a container's 64 MB of /dev/shm, `md` died of a bus error](small-dev-shm.md)
+- [The solvers of ranks that share a core all ran at once](solvers-of-ranks-all-ran.md)
 - [A stop lost what some of a rank's files held](some-files-of-ranks-stayed-in-buffers.md)
 - [A rank could not open `/dev/stderr`, and `> /dev/stdout` erased the log](standard-streams-of-ranks.md)
 - [A stop lost what a rank had sent through a pipe](stop-kills-a-ranks-compressor.md)
@@ -412,6 +418,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
+- [A suspension changed what a user's task computed](suspension-changed-users-results.md)
+- [`md` hung for good beside a run that was paused](tick-left-a-gate-shut.md)
 
 ## Programs and their inputs
 
@@ -434,10 +442,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A factory was refused if its script had a task at its top](factory-with-a-top-level-task-was-refused.md)
 - [What a pickled factory set went to a copy](factorys-setting-went-to-a-copy.md)
 - [A resume accepted a changed table of a `force` function](force-function-data-is-not-physics.md)
+- [Workers and ranks shared what their program had set up while it loaded](forks-shared-what-the-file-had-set-up.md)
 - [The check of a program's modules emptied a file of the user's](fresh-import-empties-a-file.md)
 - [A program's function reached a library inside a list](function-in-a-list-reached-a-library.md)
 - [What a script set on a module's function, or in a `ContextVar`, was dropped](function-settings-do-not-travel.md)
 - [A further value in a script's sweep failed its finished members](further-values-failed-a-scripts-sweep.md)
+- [From Python 3.13 on, a library's setting was lost in silence](fused-instructions-hid-a-call.md)
 - [Settings that a library hides, and some of the standard library, were lost](hidden-library-settings-were-lost.md)
 - [`run --inline` exited with 0 when a task called `sys.exit()`](inline-run-exits-0-with-steps-missing.md)
 - [A module that was rewritten within a second was run in its old version](inline-runs-stale-helper-bytecode.md)
@@ -485,8 +495,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Shipping kept dead blocks, and failed a run that fits](shipped-inputs-stay-held.md)
 - [A shipped task ran another closure](shipped-task-runs-another-closure.md)
 - [`read_snapshot` could not read a class of the program](snapshot-of-own-class.md)
+- [A pool that is not forked hung its gang](spawned-pool-lacked-the-program.md)
 - [A script's program failed on the nodes if a spawned process submitted it](spawned-script-does-not-travel.md)
 - [`status` looked for the cluster of an inline run](status-of-an-inline-folder.md)
+- [A `Program` object with the toolkit's analysis failed after an upgrade](stored-toolkit-lacked-attributes.md)
 - [A notebook's run went on with another input file](swapped-input-within-one-process.md)
 - [A sweep dropped the script's settings of libraries](sweep-dropped-library-settings.md)
 - [A run imported the researcher's live module](sys-path-beats-the-bundled-module.md)
@@ -722,6 +734,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A structured array lost `align=True`](aligned-records-lose-alignment.md)
 - [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
 - [The analysis got a widened box at an open face](analysis-gets-a-widened-box.md)
+- [A task's solver went on beside the next task](children-outlived-their-task.md)
 - [Every run left a mapping in each agent](collected-board-keeps-its-mapping.md)
 - [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
 - [A task's crashes on other nodes were not counted](crashes-on-peers-were-not-counted.md)

@@ -7,4 +7,5 @@
 - **Rejected.** To lend from a signal's handler in the sleeping rank: a compiled program, or ranks that share a core, never lend, and the holder may be their guest. To open the gates and let the kernel share the cores breaks P4.
 - **A task that spins** never sleeps, and hung at first. From its second second on, the agent now suspends it for 20 ms a second, and runs its guest. That frees a brief lock at once, and costs an urgent task 2%. After 15 s, which no task under P5 lasts, the two have half the time each.
   A limit from the task's predicted cost would need a guess for tasks that have none yet.
-- **Test.** `tests/gang/test_lending.py`, `test_gates.py` and `tests/worker/test_suspended_tasks.py`.
+- **Since then,** [no task of a user's is suspended](suspension-changed-users-results.md), and all of this is gone.
+- **Test.** `tests/gang/test_lending.py`.
