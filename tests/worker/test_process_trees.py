@@ -1,9 +1,12 @@
 """P4 for all that a task starts: a core belongs to its whole tree, which ends with it."""
 
 import contextlib
+import os
 import signal
 import statistics
+import subprocess
 import threading
+from unittest import mock
 
 import psutil
 import pytest
@@ -175,3 +178,13 @@ def test_a_run_s_whole_tree_has_one_runnable_thread_a_core(tmp_path, code, ranks
         counter.join()
     assert any(any(line["x"]) for line in lines) == (AS_BUNDLED in code)  # Some were guests.
     assert len(counts) == 2 and all(0.5 < statistics.mean(each) < 1.25 for each in counts.values())
+
+
+def test_a_tree_s_children_are_killed_before_their_parents():
+    """Under `nohup`, a stopped child would otherwise go on for a moment."""
+    with subprocess.Popen(["sh", "-c", "sleep 600; :"]) as shell:
+        [child] = eventually(lambda: syscalls.children_of(shell.pid))
+        with mock.patch("os.kill", side_effect=os.kill) as kill:
+            syscalls.signal_trees([shell.pid], signal.SIGKILL)
+    killed = [each.args[0] for each in kill.call_args_list if each.args[1] == signal.SIGKILL]
+    assert killed == [child, shell.pid]

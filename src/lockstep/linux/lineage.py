@@ -51,12 +51,18 @@ def marks_of(pid: int) -> tuple[int, int]:
 
 
 def kill_family(family: int) -> None:
-    killed = set[int]()
-    while found := _members(family) - killed:  # One may have forked while it was being killed.
-        for pid in found:
-            with contextlib.suppress(OSError):
-                os.kill(pid, signal.SIGKILL)
-        killed |= found
+    """All stop first, so that none starts another, or acts on another's death."""
+    stopped = set[int]()
+    while found := _members(family) - stopped:
+        _signal_all(found, signal.SIGSTOP)
+        stopped |= found
+    _signal_all(stopped, signal.SIGKILL)
+
+
+def _signal_all(pids: set[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
 
 
 def _members(family: int) -> set[int]:

@@ -191,9 +191,10 @@ def signal_trees(
     pids: Iterable[int], number: int, is_spared: Callable[[int], bool] = lambda pid: False
 ) -> None:
     """Signals some processes and all that they have started."""
-    # None may act on another's death, such as on the end of its input.
+    # None may act on another's death, such as on the end of its input. So children die first:
+    # the kernel lets a stopped process go on once its group has lost its parent.
     is_kill = number == signal.SIGKILL
-    threads = stop_trees(pids) if is_kill else _threads_below_all(pids)
+    threads = stop_trees(pids)[::-1] if is_kill else _threads_below_all(pids)
     spared = {*filter(is_spared, threads)}
     _signal_all((each for each in threads if each not in spared), number)
     _signal_all(spared if is_kill else (), signal.SIGCONT)
