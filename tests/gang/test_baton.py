@@ -150,6 +150,26 @@ with subprocess.Popen(["sh", "-c", "sleep 0.2; echo"], stdout=subprocess.PIPE) a
 
 
 @pytest.mark.parametrize(
+    "call",
+    [
+        "os.write(ours.fileno(), data)",
+        "ours.send(data)",
+        pytest.param(
+            "ours.sendmsg([data])", marks=pytest.mark.xfail(strict=True, reason="cut short")
+        ),
+    ],
+    ids=["write", "send", "sendmsg"],
+)
+def test_all_of_a_large_message_goes_to_a_slow_reader(call):
+    in_a_pair(f"""
+import socket
+(ours, theirs), data = socket.socketpair(), bytes(1 << 22)
+subprocess.Popen(["sh", "-c", "sleep 0.2; cat >/dev/null"], stdin=theirs)
+assert {call} == len(data)
+""")
+
+
+@pytest.mark.parametrize(
     "solve",
     [
         "os.waitpid(os.fork() or solve() or os._exit(0), 0)",

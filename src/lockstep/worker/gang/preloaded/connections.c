@@ -68,23 +68,24 @@ static void on_hang_up(int fd, void *caller) {
     errno = kept;
 }
 
-#define WATCH(name, parameters, ...)                                      \
+#define WATCH(name, parameters, call)                                     \
     ssize_t name parameters {                                             \
         static ssize_t(*_Atomic next) parameters;                         \
         if (!next) next = dlsym(RTLD_NEXT, #name);                        \
-        ssize_t result = next(fd, __VA_ARGS__);                           \
+        ssize_t result = call;                                            \
         if (result < 0) lockstep_note_failure(fd, NULL);                  \
         if (result < 0) on_error(fd, errno, __builtin_return_address(0)); \
         if (!result) on_hang_up(fd, __builtin_return_address(0));         \
         return result;                                                    \
     }
 
-WATCH(recv, (int fd, void *data, size_t count, int flags), data, count, flags)
-WATCH(send, (int fd, const void *data, size_t count, int flags), data, count, flags)
-WATCH(recvmsg, (int fd, struct msghdr *message, int flags), message, flags)
-WATCH(sendmsg, (int fd, const struct msghdr *message, int flags), message, flags)
-WATCH(readv, (int fd, const struct iovec *parts, int count), parts, count)
-WATCH(writev, (int fd, const struct iovec *parts, int count), parts, count)
+WATCH(recv, (int fd, void *data, size_t count, int flags), next(fd, data, count, flags))
+WATCH(send, (int fd, const void *data, size_t count, int flags),
+      WHOLE(next(fd, (const char *)data + done, count - done, flags), count))
+WATCH(recvmsg, (int fd, struct msghdr *message, int flags), next(fd, message, flags))
+WATCH(sendmsg, (int fd, const struct msghdr *message, int flags), next(fd, message, flags))
+WATCH(readv, (int fd, const struct iovec *parts, int count), next(fd, parts, count))
+WATCH(writev, (int fd, const struct iovec *parts, int count), next(fd, parts, count))
 
 // This is how libfabric learns of it on a connection that has nothing to send.
 int getsockopt(int fd, int level, int option, void *value, socklen_t *size) {

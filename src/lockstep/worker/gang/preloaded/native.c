@@ -68,6 +68,7 @@ static Seat *seats, *mine;
 static int process, own_thread, seat_count, has_taken_over;
 static timer_t timer;
 static volatile sig_atomic_t has_missed_slice, is_timed;
+static volatile unsigned signals;
 static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
 
 int64_t lockstep_now_ns(void) {
@@ -79,6 +80,9 @@ int64_t lockstep_now_ns(void) {
 int64_t lockstep_baton_slice_ns(void) { return mine->may_roam ? ROAMING_SLICE_NS : SLICE_NS; }
 
 int lockstep_baton_is_timed(void) { return may_pass && is_timed; }
+
+// How often the timer has interrupted this thread, or 0 if it never does.
+unsigned lockstep_baton_signals(void) { return may_pass ? signals : 0; }
 
 static void time_slice(int is_on) {
     long slice_ns = is_on * lockstep_baton_slice_ns();
@@ -221,6 +225,7 @@ static int hand_on(int is_slice_over) {
 }
 
 static void pass(int signal) {
+    signals += signal != 0;
     has_missed_slice = !may_pass;
     if (!may_pass) return;
     int error = errno, has_gone = 0;

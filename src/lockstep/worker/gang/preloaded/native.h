@@ -10,6 +10,16 @@
     static __typeof__(name) *_Atomic next; \
     if (!next) next = dlsym(RTLD_NEXT, #name)
 
+// The baton's signal cuts a write to a full pipe or socket short. The call is repeated from `done`.
+#define WHOLE(call, count) ({ \
+    size_t done = 0; \
+    ssize_t part; \
+    unsigned signals; \
+    do signals = lockstep_baton_signals(), part = call; \
+    while (part > 0 && (done += part) < count && signals != lockstep_baton_signals()); \
+    done ? (ssize_t)done : part; \
+})
+
 enum { DESCRIPTORS_MAX = 1 << 16 };  // Nothing is known of a higher one.
 
 typedef enum {
@@ -29,6 +39,7 @@ void lockstep_baton_take_over(void);
 int lockstep_baton_join(int fd, int seat);
 void lockstep_baton_allow(int allowed);
 int lockstep_baton_is_timed(void);
+unsigned lockstep_baton_signals(void);
 int64_t lockstep_baton_slice_ns(void);
 void lockstep_baton_end_slice(void);
 int lockstep_company_works(void);

@@ -76,8 +76,14 @@ void lockstep_note_failure(int fd, const char *name) {
         return result;                                     \
     }
 
+ssize_t write(int fd, const void *data, size_t count) {
+    NEXT(write);
+    ssize_t result = WHOLE(next(fd, (const char *)data + done, count - done), count);
+    if (result < 0) lockstep_note_failure(fd, NULL);
+    return result;
+}
+
 // `writev` is in connections.c, and what opens files is in open_files.c.
-WATCH(ssize_t, write, (int fd, const void *data, size_t n), (fd, data, n), fd, NULL)
 WATCH(ssize_t, pwrite, (int fd, const void *data, size_t n, off_t at), (fd, data, n, at), fd, NULL)
 WATCH(ssize_t, pwrite64, (int fd, const void *data, size_t n, off64_t at), (fd, data, n, at), fd, NULL)
 WATCH(ssize_t, pwritev, (int fd, const struct iovec *v, int n, off_t at), (fd, v, n, at), fd, NULL)
