@@ -62,13 +62,15 @@ static int64_t used_ns(clockid_t clock) {
 
 int lockstep_company_works(void) { return works("self", 0); }
 
-// The same, but it spares /proc if there is no child, and no thread has run since the last call.
+// The same, but it spares /proc if there is no child, and no thread has wanted to run since the last call.
 // The order of the clocks' readings keeps the time between them from counting as another thread's.
 int lockstep_company_goes_on(void) {
     static int64_t others_ns;
+    static int worked;  // It may have waited for a CPU ever since.
     siginfo_t child;
     int64_t all_ns = used_ns(CLOCK_PROCESS_CPUTIME_ID), own_ns = used_ns(CLOCK_THREAD_CPUTIME_ID);
     int has_run = all_ns - own_ns > others_ns;
     if (has_run) others_ns = used_ns(CLOCK_PROCESS_CPUTIME_ID) - own_ns;
-    return (has_run || !waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT)) && lockstep_company_works();
+    int may_work = worked || has_run || !waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
+    return worked = may_work && lockstep_company_works();
 }
