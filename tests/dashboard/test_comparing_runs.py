@@ -1,5 +1,7 @@
 """In a real browser: runs lie over each other, and every number can be read off."""
 
+import re
+
 import pytest
 
 from benchmarks.sharing.lab import running_lab
@@ -54,6 +56,13 @@ def test_runs_are_found_by_name_and_compared(page, start_dashboard, tmp_path):
         assert page.locator("#tip").bounding_box()["x"] >= 0
         compare.click()
         expect(plot(page, "heat").locator(".line")).to_have_count(1)
+
+        page.goto(page.url.partition("#")[0] + f"#run={hot}&with={cold}")
+        expect(plot(page, "rdf").locator("figcaption")).to_have_text(
+            "rdfcompared with step 2at step 4"
+        )
+        runs["Cold <b>"].delete()
+        expect(page).to_have_url(re.compile(f"#run={hot}$"))
 
         again = ada.submit(path, name="hot")
         with pytest.raises(LockstepError, match=f"2 of your runs are named 'hot'.*{again.id}"):

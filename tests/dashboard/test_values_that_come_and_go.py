@@ -33,7 +33,7 @@ def test_none_is_no_nan_and_hides_none(page, start_dashboard, tmp_path):
         " 'curve': [1, None, 3, 4, np.nan, 6]}"
     )
     page.goto(start_dashboard(publish(tmp_path, values, 35))[1])
-    captions = ["xNaN in 1 step30 (step 30)", "topNaN in 34 steps-∞", "curveat step 34"]
+    captions = ["xNaN in 1 step30 (step 30)", "topinfinite in 34 steps-∞", "curveat step 34"]
     expect(page.locator("#plots figcaption")).to_have_text(captions)
     for name in ("x", "curve"):
         expect(plot(page, name).locator(".null")).to_have_count(1)
@@ -67,6 +67,40 @@ def test_a_view_that_is_steered_away_leaves_the_page(page, start_dashboard, tmp_
     page.goto(start_dashboard(tmp_path / "out")[1])
     expect(page.locator("#step")).to_have_text("step 3")
     expect(page.locator("#frames figcaption")).to_have_text(["top"])
+
+
+def test_steering_one_view_leaves_the_earlier_images_and_values(page, start_dashboard, tmp_path):
+    values = "{} if n else {'a.frame': picture(8), 'b.frame': picture(9), 'rdf': [1] * 5}"
+    (file := tmp_path / "views.py").write_text(
+        PROGRAM.format(values=values, steps="4, check_steering=len")
+    )
+    change = change_of(2, {"views": {"a": {"width": 9}, "b": None}})
+    list(write_inline(file, tmp_path / "out", (change,)))
+    page.goto(start_dashboard(tmp_path / "out")[1])
+    expect(page.locator("#frames figcaption")).to_have_text(["a.frame (step 0)"])
+    expect(plot(page, "rdf").locator("b")).to_have_text("at step 0")
+
+
+def test_a_long_value_keeps_its_step_and_the_page_its_size(page, start_dashboard, tmp_path):
+    many = "{f'v{each}': n for each in range(40)}"
+    values = f"{many} | ({{}} if n else {{'table': {{'x' * 30 + str(e): e for e in range(20)}}}})"
+    page.goto(start_dashboard(publish(tmp_path, values, 3))[1])
+    expect(age := page.locator("#values .age")).to_have_text("(step 0)")
+    box, row = age.bounding_box(), page.locator("#values").bounding_box()
+    assert box["width"] > 30 and box["x"] + box["width"] <= row["x"] + row["width"] + 1
+    page.evaluate("document.getElementById('ownership').hidden = false")
+    assert page.evaluate("document.getElementById('cores').offsetHeight") < 500
+    tip = "(await import('./dom.js')).tip({clientX: 300, clientY: 3}, 'a\\n'.repeat(7))"
+    page.evaluate(f"async () => {tip}")
+    assert page.locator("#tip").bounding_box()["y"] >= 0
+
+
+def test_the_efficiency_counts_all_the_time_that_the_nodes_have_spent():
+    record = (status := crowded.Crowded(1).status).record
+    totals = structs.replace(record.totals, core_s=82.0, useful_core_s=41.0, spent=(41.0, 0, 59.0))
+    status = structs.replace(status, record=structs.replace(record, totals=totals))
+    view = documents.run_view(status, {}, History(0), False)
+    assert view["efficiency"] == view["uses"][0]["share"] == 0.41
 
 
 def test_members_show_their_values_and_the_delays_of_a_step(page, start_dashboard, tmp_path):

@@ -16,6 +16,7 @@ from lockstep.dashboard.offline import Offline, Summed
 from lockstep.output import spending
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.record import Phase
+from lockstep.protocol.steering import Steering
 
 _STOPPED_RUNS_MAX = 30
 _VALUE_CHARS_MAX = 32
@@ -79,6 +80,7 @@ def run_view(
         ],
         "stats": [msgspec.structs.replace(stats[step], spent=()) for step in sorted(stats)],
         "doubtful": isinstance(status, Offline) and status.is_doubtful,
+        "dropped": _dropped_views(status.record.spec.steering),
         "edition": history.edition,
         "unplotted": history.plotted()[SERIES_MAX:],
         "uncounted": history.has_more_names,
@@ -89,11 +91,22 @@ def run_view(
     }
 
 
+def _dropped_views(steering: Steering) -> list[tuple[int, str | None]]:
+    """From which step on steering may have removed a view. `None` stands for all of them."""
+    dropped: list[tuple[int, str | None]] = []
+    for change in steering:
+        if "views" in (settings := json.loads(change.settings)):
+            views = settings["views"] if isinstance(settings["views"], dict) else {}
+            names = ["", *(name for name, each in views.items() if not each)] if views else [None]
+            dropped += ((change.step, name) for name in names)
+    return dropped
+
+
 def _efficiency(status: RunStatus) -> float | None:
     if isinstance(status, Summed) and status.efficiency is not None:
         return status.efficiency
     totals = status.record.totals
-    return totals.useful_core_s / totals.core_s if totals.core_s else None
+    return totals.useful_core_s / held_s if (held_s := spending.held_s(totals)) else None
 
 
 def _diagnosis(status: RunStatus) -> str:

@@ -18,8 +18,8 @@ _NAMES_MAX = 250  # And as many again for images.
 _EARLIER_MAX = 64  # Of the steps that stand in for anything but images.
 _GOLDEN = (5**0.5 - 1) / 2
 
-Point = tuple[int, float | None]
-"""A step and its value. None stands for NaN and infinity."""
+Point = tuple[int, float]
+"""A step and its value."""
 
 
 def stride(steps: int) -> int:
@@ -30,8 +30,10 @@ def stride(steps: int) -> int:
 class Plot(Struct):
     name: str
     xs: list[int]
-    ys: list[float | None]
-    nulls: int
+    ys: list[float | None]  # None stands for NaN and infinity.
+    signs: dict[int, int]  # Of the infinite ones, by step.
+    nulls: int  # Steps with NaN.
+    infinite: int
     vague: int  # Steps with a null that may stand for NaN or for no value.
     is_sparse: bool  # Some steps between its points have no such value.
 
@@ -39,13 +41,14 @@ class Plot(Struct):
 class _Series:
     def __init__(self, first: int) -> None:
         self._first = first
-        self.nulls = self.vague = self._count = 0
+        self.nulls = self.infinite = self.vague = self._count = 0
         self._width = 1
         self._ends: list[Point] = []
         self._stretches: dict[int, list[Point]] = {}
 
     def add(self, point: Point) -> None:
-        self.nulls += point[1] is None
+        self.nulls += math.isnan(point[1])
+        self.infinite += math.isinf(point[1])
         self._count += 1
         self._ends = [min([point, *self._ends]), max([point, *self._ends])]
         if (width := 2 * stride(point[0] + 1 - self._first)) > self._width:
@@ -61,16 +64,18 @@ class _Series:
             points.update(stretch)
         steps = sorted(points)
         read = added.count(True, steps[0] - self._first, steps[-1] + 1 - self._first)
-        ys = [points[step] for step in steps]
-        return Plot(name, steps, ys, self.nulls, self.vague, read > self._count)
+        ys = [points[step] if math.isfinite(points[step]) else None for step in steps]
+        signs = {step: 1 if each > 0 else -1 for step, each in points.items() if math.isinf(each)}
+        counts = self.nulls, self.infinite, self.vague
+        return Plot(name, steps, ys, signs, *counts, read > self._count)
 
     def _merge(self, points: list[Point]) -> None:
         """Keeps a stretch's lowest and highest number, and its first and last null."""
         index = (points[0][0] - self._first) // self._width
         points = points + self._stretches.get(index, [])
         if len(points) > 2:
-            numbers = sorted((value, step) for step, value in points if value is not None)
-            nulls = sorted(point for point in points if point[1] is None)
+            numbers = sorted((value, step) for step, value in points if math.isfinite(value))
+            nulls = sorted(point for point in points if not math.isfinite(point[1]))
             extremes = [(step, value) for value, step in numbers[:1] + numbers[1:][-1:]]
             points = [*extremes, *nulls[:1], *nulls[1:][-1:]]
         self._stretches[index] = points
@@ -110,7 +115,8 @@ class _Name:
         self.has_images |= _is_image(value)
         if _is_number(value):
             self.has_numbers = True
-            self.series.add((step, value if abs(value) <= sys.float_info.max else None))
+            is_huge = abs(value) > sys.float_info.max  # An integer may be.
+            self.series.add((step, (math.inf if value > 0 else -math.inf) if is_huge else value))
 
 
 class History:

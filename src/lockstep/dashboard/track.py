@@ -76,10 +76,7 @@ class Track:
         """The steps whose images and values stand in for those that this one lacks."""
         self._look_back(step)
         with self._lock:
-            # A view that was steered away has no image to stand in for.
-            changes = (each for each in self.status.record.spec.steering if each.step <= step)
-            since = max((each.step for each in changes if '"views"' in each.settings), default=0)
-            return [each for each in self._history.earlier(step) if each >= since]
+            return self._history.earlier(step)
 
     def _repeat(self, work: Callable[[], None]) -> None:
         while not self.ended:

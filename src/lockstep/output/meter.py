@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from lockstep.output import folder
+from lockstep.output import folder, spending
 from lockstep.protocol import uses
 from lockstep.protocol.client import RunStatus, StepStats
 from lockstep.protocol.record import Phase
@@ -97,7 +97,7 @@ class Meter:
             seen_s = self._last_visible - self._began
             wall_s = seen_s if record.phase is Phase.FINISHED else max(seen_s, wall_s)
         if cores is None:
-            cores = totals.core_s / totals.wall_s if totals.wall_s else 0.0
+            cores = spending.held_s(totals) / totals.wall_s if totals.wall_s else 0.0
         figures = {
             "format": SUMMARY_FORMAT,
             "run": record.id,

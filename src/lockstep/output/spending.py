@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from lockstep.protocol.record import Totals
 from lockstep.protocol.uses import SERVICES, Use
 
 
@@ -50,3 +51,8 @@ def shares(core_s: Sequence[float], repeated_s: float = 0.0) -> list[float]:
     sums = [simulation_s * kept, analysis_s * kept, *others, repeated_s]
     whole = sum(sums) or 1.0
     return [each / whole for each in sums]
+
+
+def held_s(totals: Totals) -> float:
+    """The core-seconds that a run has held. In a failover or a recovery only the nodes count."""
+    return max(totals.core_s, sum(totals.spent))

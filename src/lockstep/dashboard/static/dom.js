@@ -45,7 +45,8 @@ export function tip(event, text) {
   $("tip").hidden = !text;
   $("tip").textContent = text;
   const left = Math.max(event.clientX, $("tip").offsetWidth + TIP_MARGIN); // It lies to the left of that.
-  Object.assign($("tip").style, { left: `${left}px`, top: `${event.clientY}px` });
+  const top = Math.max(event.clientY - TIP_MARGIN / 2, $("tip").offsetHeight); // And above that.
+  Object.assign($("tip").style, { left: `${left}px`, top: `${top}px` });
 }
 
 export function number(value, digits = 5) {

@@ -1,4 +1,4 @@
-import { comparedRuns, namedRun } from "./address.js";
+import { address, comparedRuns, namedRun } from "./address.js";
 import { Denied, Missing, getJson, takePass } from "./api.js";
 import { $, count, duration, number, percent, show } from "./dom.js";
 import { showNodes } from "./nodes.js";
@@ -56,7 +56,10 @@ async function refresh() {
   const cluster = await getJson(find ? `cluster?find=${encodeURIComponent(find)}` : "cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
   const chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
-  const others = await Promise.all(comparedRuns().filter((id) => id !== chosen).map(getRun));
+  const ids = comparedRuns().filter((id) => id !== chosen), others = await Promise.all(ids.map(getRun));
+  // A deleted run has no row with which to give up its place.
+  const gone = run && !cluster.trouble ? ids.filter((id, at) => !others[at] && comparedRuns().includes(id)) : [];
+  if (gone.length) history.replaceState(null, "", address(namedRun() ?? chosen, comparedRuns().filter((id) => !gone.includes(id))));
   freshAt = surveyedAt;
   trouble = cluster.trouble && (cluster.folder ? "The folder cannot be read" : "No controller leads");
   doubt = run?.doubtful ? "No controller answers: these figures are the folder’s, and may be old" : "";

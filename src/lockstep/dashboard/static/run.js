@@ -94,8 +94,8 @@ function showPlots(run) {
   const legend = compared.length ? [{ name: title(run), kind: "line" }, ...compared] : [];
   show($("compared"), ...legend.map(({ name, kind }) => html("span", { title: name }, html("i", { class: kind }), name)));
   const beneath = (find) => compared.flatMap(({ run: other, ...look }) => find(other).map((each) => ({ ...each, ...look })));
-  const plots = run.series.map(withNaN).map(({ name, xs, ys, nulls, vague, is_sparse }) => {
-    const warnings = [nulls && `NaN in ${count(nulls, "step")}`, vague && `NaN or None in ${count(vague, "step")}`];
+  const plots = run.series.map(withNaN).map(({ name, xs, ys, nulls, infinite, vague, is_sparse }) => {
+    const warnings = [nulls && `NaN in ${count(nulls, "step")}`, infinite && `infinite in ${count(infinite, "step")}`, vague && `NaN or None in ${count(vague, "step")}`];
     const numbers = ys.filter(Number.isFinite), digits = digitsFor(Math.min(...numbers), Math.max(...numbers));
     const others = beneath((other) => other.series.filter((each) => each.name === name).map(withNaN));
     const value = number(viewer.values.get(name), digits) + viewer.age(name), warning = warnings.filter(Boolean).join(", ");
@@ -103,9 +103,14 @@ function showPlots(run) {
   });
   const lists = curves(viewer.values);
   for (const list of lists.slice(0, CURVES_MAX)) {
-    const [name] = list, same = (other) => curves(viewer.valuesOf(other)).filter(([each]) => each === name);
-    const others = beneath((other) => same(other).map(points));
-    plots.push({ name, value: `at step ${number(viewer.stepOf(name))}`, ...points(list), others, legend: others.length ? title(run) : name });
+    const [name] = list, step = viewer.stepOf(name);
+    const others = beneath((other) => {
+      const [values, steps] = viewer.valuesOf(other);
+      return curves(values).filter(([each]) => each === name).map((each) => ({ ...points(each), step: steps.get(name) }));
+    }).map((other) => (other.step === step ? other : { ...other, name: `${other.name}, step ${number(other.step)}` }));
+    const apart = [...new Set(others.map((other) => other.step))].filter((each) => each !== step).map((each) => number(each));
+    const warning = apart.length ? `compared with step${apart.length > 1 ? "s" : ""} ${apart.join(", ")}` : "";
+    plots.push({ name, warning, value: `at step ${number(step)}`, ...points(list), others, legend: others.length ? title(run) : name });
   }
   showCoverage(run, [...run.unplotted, ...lists.slice(CURVES_MAX).map(([name]) => name)]);
   // Without images, the plots take their place.
@@ -117,7 +122,7 @@ function showPlots(run) {
 }
 
 // A series has only the steps with a number, so its nulls are NaN or infinity.
-const withNaN = (series) => ({ ...series, ys: series.ys.map((each) => each ?? NaN) });
+const withNaN = (series) => ({ ...series, ys: series.ys.map((each, at) => each ?? series.signs[series.xs[at]] * Infinity) });
 
 // The last few steps of a running run are always on their way, which is not worth a note.
 function showCoverage({ first, published, phase, newest, read, spent, uncounted }, unplotted) {

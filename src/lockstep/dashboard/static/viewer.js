@@ -53,16 +53,16 @@ export class Viewer {
     this.#setLive(this.#live || changed);
   }
 
-  // Another run's values at the step on the screen, or at its own nearest. They arrive later.
-  valuesOf({ id, edition, first, newest }) {
+  // Another run's values at the step on the screen or its own nearest, and their steps. They arrive later.
+  valuesOf({ id, edition, first, newest, dropped }) {
     const step = Math.max(first, Math.min(this.step, newest)), wanted = `${edition} ${step}`;
-    const known = this.#compared.get(id) ?? { values: new Map() };
+    const known = this.#compared.get(id) ?? { values: [new Map(), new Map()] };
     if (newest !== null && known.wanted !== wanted && !known.loading) {
       this.#compared.set(id, Object.assign(known, { loading: true }));
       const path = (each, part = "") => `runs/${id}/steps/${each}${part}?edition=${edition}`;
       getJson(path(step, "/earlier"))
         .then((earlier) => Promise.all([...earlier.reverse(), step].map((each) => getJson(path(each)))))
-        .then((lines) => Object.assign(known, { wanted, values: merge(lines)[0] }))
+        .then((lines) => Object.assign(known, { wanted, values: merge(lines, dropped) }))
         .then(this.#onChange, () => {}) // The next refresh asks again.
         .finally(() => (known.loading = false));
     }
@@ -87,7 +87,7 @@ export class Viewer {
 
   // One request at a time, so that dragging the slider skips steps and builds no queue.
   async #load() {
-    const { id, edition } = this.#run, step = Number($("slider").value), view = this.#view;
+    const { id, edition, dropped } = this.#run, step = Number($("slider").value), view = this.#view;
     if (this.#loading || $("slider").disabled) return;
     this.#loading = true;
     try {
@@ -95,7 +95,7 @@ export class Viewer {
       const steps = [...(await getJson(path(step, "/earlier"))).reverse(), step], wanted = `${edition} ${steps} ${view}`;
       if (wanted !== this.#shown) {
         const lines = await Promise.all(steps.map((each) => this.#lines.get(each) ?? getJson(path(each))));
-        const [values, from] = merge(lines);
+        const [values, from] = merge(lines, dropped);
         const names = [...values.keys()].filter((name) => isFrame(values.get(name))).sort();
         const shown = names.includes(view) ? [view] : names, files = shown.map((name) => values.get(name));
         const load = (file, index) => this.#images.get(file) ?? image(path, from.get(shown[index]), FRAME.exec(file)[1]);
@@ -138,18 +138,20 @@ export class Viewer {
       .filter(([, value]) => !isNumber(value) && !isCurve(value) && !isFrame(value))
       .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value, (_, each) => (isNotFinite(each) ? number(each) : each))]);
     const cut = (text) => (text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text);
-    const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text) + this.age(name)));
+    const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text)), html("dd", { class: "age" }, this.age(name)));
     const more = texts.length > TEXTS_MAX ? `and ${number(texts.length - TEXTS_MAX)} more` : "";
     show($("values"), ...texts.slice(0, TEXTS_MAX).map(row), more);
   }
 }
 
-// Each name's latest value, and its step. A null is no value.
-function merge(lines) {
-  const values = new Map(), from = new Map();
+// Each name's latest value, and its step. A null is no value, and a view that was steered away has none.
+function merge(lines, dropped) {
+  const values = new Map(), from = new Map(), { step } = lines.at(-1);
+  const isOf = (view, name, value) => (view === null ? isFrame(value) : view ? name.startsWith(`${view}.`) : name === "frame");
+  const isGone = (name, value, at) => dropped.some(([since, view]) => at < since && since <= step && isOf(view, name, value));
   for (const { $not_finite, ...line } of lines) {
     for (const [name, value] of Object.entries(restored(line, $not_finite))) {
-      if (value === null) continue;
+      if (value === null || isGone(name, value, line.step)) continue;
       values.set(name, value);
       from.set(name, line.step);
     }
