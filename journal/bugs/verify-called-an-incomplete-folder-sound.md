@@ -8,6 +8,6 @@
 
 **Fix.** [One list](../what-a-folder-lacks.md) gives every exit status. A `fetch` of a deleted run still joins its files again.
 
-**Cost.** `verify` also reads `whole/`, and waits up to 1 s for a cluster that is gone.
+**Cost.** `verify` also reads `whole/`, and waits 0.5 s for a cluster that is down, and 20 s for a silent one.
 
 **Test.** `tests/client/test_whole_or_not.py`.

@@ -13,7 +13,8 @@ from click.testing import CliRunner
 
 import lockstep
 from lockstep.cli import main
-from lockstep.client import copies, feed, kept, links, written
+from lockstep.client import checkpoint, copies, feed, kept, links, written
+from lockstep.net import tls
 from lockstep.output import folder
 from lockstep.output.output import Output
 from tests.client.growing import SMALL
@@ -243,6 +244,26 @@ def test_the_snapshot_of_a_stop_counts_too(cluster, tmp_path):
         assert "last snapshot" in command("fetch", run.id, out).stderr
         assert command("fetch", run.id, out).exit_code == command("verify", out).exit_code == 1
     assert command("fetch", run.id, out).exit_code == command("verify", out).exit_code == 0
+
+
+def test_only_a_checkpoint_that_is_written_stands_for_the_snapshot_of_a_stop(cluster, tmp_path):
+    run, out = submit(cluster, tmp_path, 10**6, large=-1), tmp_path / "out"
+    next(iter(run))
+    run.pause()
+    words = "checkpoint", run.id, tmp_path / "saved", "--out", out
+    with mock.patch.object(checkpoint, "_download", side_effect=lockstep.LockstepError("gone")):
+        assert command(*words).exit_code == command("verify", out).exit_code == 1
+    assert command(*words).exit_code == command("verify", out).exit_code == 0
+
+
+def test_verify_waits_for_a_cluster_that_is_slow_to_answer(cluster, tmp_path, monkeypatch):
+    run, out, connect = submit(cluster, tmp_path, 2), tmp_path / "out", tls.connect
+    run.fetch(out, follow=True)
+    (file := tmp_path / "job.py").write_text(file.read_text().replace("steps=2", "steps=3"))
+    run.resume(file)
+    run.wait()
+    monkeypatch.setattr(tls, "connect", lambda *each: time.sleep(1.5) or connect(*each))
+    assert "step 2 has yet to be fetched" in lockstep.verify(out).problems
 
 
 def test_files_are_joined_again_after_the_run_is_deleted(cluster, tmp_path):

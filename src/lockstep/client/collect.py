@@ -9,6 +9,8 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec import structs
+
 from lockstep.bundle.manifest import Manifest
 from lockstep.client import feed, gaps, steering
 from lockstep.client.backlog import Backlog, pending_in
@@ -64,11 +66,12 @@ class Collector:
         output: Output,
         follow: bool,
         allow_gaps: bool = False,
-        with_stop: bool = True,
+        with_stop: bool | None = True,
     ) -> None:
         """To `allow_gaps` is to go past results that a silent node may yet bring back.
 
         `with_stop` wants the last snapshot of a run that has stopped before its end, too.
+        `None` does not fetch that, and leaves the folder owed it.
         """
         self._with_stop, self._stays = with_stop, follow and not allow_gaps
         self.status = status
@@ -132,7 +135,7 @@ class Collector:
     def _note_due(self) -> None:
         """A command that has itself cut its run short owes no more lines than it has written."""
         record = self.status.record
-        due = self._output.due.hearing(record, self._with_stop)
+        due = self._output.due.hearing(record, self._with_stop is not False)
         is_cut_short = record.phase is Phase.CANCELLED and self._stop()
         self._output.note_due(due, steps=None if is_cut_short else due.steps)
 
@@ -178,7 +181,7 @@ class Collector:
         if has_ended(record):
             is_due = output.next_step > record.published
         else:
-            is_due = record.phase.stopped and self._with_stop
+            is_due = record.phase.stopped and bool(self._with_stop)
         if not (record.spec.keep_last and is_due):
             return
         try:
@@ -198,7 +201,10 @@ class Collector:
 
         Who has stopped the command before the run's end is told only of losses.
         """
-        out, lacks = self._output.path, lacking.of(self._output.path)
+        out, due = self._output.path, self._output.due
+        lacks = lacking.of(
+            out, structs.replace(due, snapshot=None) if self._with_stop is None else due
+        )
         if self._stop() and self.phase is not Phase.FINISHED:
             lacks = [each for each in lacks if each.cause is Cause.LOST]
         require_whole(out, self.status.record.first_result, lacks)

@@ -25,7 +25,7 @@ def fetch(
     observe: Observer,
     start: int | None,
     allow_gaps: bool,
-    snapshot_of_stop: bool,
+    snapshot_of_stop: bool | None,
 ) -> dict[str, Any]:
     """See `Run.fetch`."""
     if start is not None:

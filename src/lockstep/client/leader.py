@@ -1,7 +1,9 @@
 """Talks to whichever controller leads."""
 
 import copy
+import errno
 import logging
+import os
 import queue
 import secrets
 import socket
@@ -54,6 +56,9 @@ _REPLIES: Codec[Reply] = Codec(Reply)
 
 class Unreachable(LockstepError):
     """No controller answered as the leader. The request may or may not have taken effect."""
+
+    is_down = False
+    """No controller listens, so no wait would help unless one is started."""
 
 
 class Leader:
@@ -197,7 +202,9 @@ class _Race:
         if why := self._put_off:
             raise Unreachable(f"the leader cannot take the request: {why}")
         troubles = (f"{tls.format_address(*at)}: {why}" for at, why in self._troubles.items())
-        raise Unreachable(f"no controller leads the cluster ({'; '.join(troubles)})")
+        error = Unreachable(f"no controller leads the cluster ({'; '.join(troubles)})")
+        error.is_down = {*self._troubles.values()} == {os.strerror(errno.ECONNREFUSED)}
+        raise error
 
     def _try(self, address: tls.Address) -> None:
         wait_s, wait_max_s = _RETRY_S

@@ -217,7 +217,7 @@ class Run:
         observe: Observer = lambda progress: None,
         start: int | None = None,
         allow_gaps: bool = False,
-        snapshot_of_stop: bool = False,
+        snapshot_of_stop: bool | None = False,
         allow_doubts: bool = False,
     ) -> dict[str, Any]:
         """Adds the steps that the folder lacks, and returns its summary.
@@ -226,6 +226,7 @@ class Run:
         gets the rest and then raises. It stops at results that a silent node may still have,
         unless it may `allow_gaps`. A program with `keep_last` gives its last snapshot once it has
         finished, and with `snapshot_of_stop` also if it is paused, cancelled or failed.
+        With `None` it does not, but `verify` misses that snapshot.
         Steps in doubt are written too, and then raise `RunFailed` unless it may `allow_doubts`.
         """
         try:
@@ -367,7 +368,9 @@ class Run:
         """`save_spares` is given the step, while the nodes hold what its successor may ask for."""
 
         def complete_results(step: int) -> None:
-            fetch = functools.partial(self.fetch, allow_doubts=True)  # A checkpoint names them.
+            # A checkpoint names the doubts, and takes the place of the snapshot of a stop.
+            stop = None if step < 0 else False
+            fetch = functools.partial(self.fetch, allow_doubts=True, snapshot_of_stop=stop)
             results_first.complete(results, fetch, self.status, step)
             if save_spares and step >= 0:
                 save_spares(self._leader, self.status().record, step)

@@ -30,13 +30,15 @@ class Entry(str):
 
 class Columns:
     def __init__(self, names: Iterable[str] = ()) -> None:
+        """`names` come first, and take no room from the values."""
         self.names = dict.fromkeys(names)
+        self._free = len(self.names)
         self.left_out = ""  # The first that had no room.
 
     def widen(self, rows: Iterable[Row]) -> bool:
         before = len(self.names)
         for name in itertools.chain.from_iterable(rows):
-            if len(self.names) < COLUMNS_MAX // (1 + isinstance(name, Entry)):
+            if len(self.names) - self._free < COLUMNS_MAX // (1 + isinstance(name, Entry)):
                 self.names.setdefault(name)
             elif name not in self.names:
                 self.left_out = self.left_out or name
