@@ -268,3 +268,41 @@ def test_later_ranks_append_to_a_file_that_stays_open(tmp_path, kind):
     run_locally(tmp_path, code, 5, ranks=1)
     last = json.loads((tmp_path / "out/results.jsonl").read_text().splitlines()[-1])
     assert last["x"] == [[*"01234"]]
+
+
+def test_a_disk_without_leases_shows_a_mapping_too(folders, monkeypatch):
+    monkeypatch.setattr(versions, "has_writer", lambda fd: True)
+    path = start(folders, 0)
+    (path / "closed").write_text("once")
+    mapped = np.memmap(path / "mapped", np.uint8, "w+", shape=9000)
+    for step in range(3):
+        mapped[step] = 1
+        folders.folders[0]._tree.await_tick(), folders.end_step()
+    assert folders.folders[0].carried._watch.open == {b"mapped"}
+    assert folders.fetch()["mapped"][:4] == b"\1\1\1\0"
+
+
+def test_a_file_whose_start_the_folder_lacks_is_no_flaw(folders):
+    start(folders, 0), append(folders, log="0"), append(folders, log="1")
+    del folders.lines[0]
+    assert folders.fetch() == {}
+    folders.end_step(), folders.fetch()
+    assert not [*ranks_files.flaws(folders.out, reads=True)]
+
+
+def test_a_new_run_in_an_emptied_folder_goes_back_to_its_own_saved_step(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            Path(f"{NAME}.{step.number}").touch(exist_ok=False), step.save("x", 0)
+            assert step.number < 2 or (HERE / "mended").exists()
+    """
+    run_locally(tmp_path, f"    NAME = 'old'{code}", 2, ranks=1)
+    (tmp_path / "out/.lockstep/lengths.jsonl").write_text("of 0.10.0")
+    os.system(f"rm -r {tmp_path}/out/*")
+    with pytest.raises(lockstep.RunFailed, match="AssertionError"):
+        run_locally(tmp_path, f"    NAME = 'new'{code}", 3, ranks=1)
+    assert not (tmp_path / "out/.lockstep/lengths.jsonl").exists()
+    (tmp_path / "mended").touch()
+    written = run_locally(tmp_path, f"    NAME = 'new'{code}", 3, ranks=1)
+    assert sorted(contents_of(written)) == ["new.0", "new.1", "new.2"]

@@ -45,7 +45,7 @@ class RanksFiles:
         progress, last = self._progress, folder.last_step(self._out)
         again |= last < progress.step or not (self._has_looked or self._is_as_left())
         self._has_looked, after = True, -1 if again else progress.step
-        due, is_complete = recipes.read(self._out, after)
+        due, is_complete = recipes.read(self._out, after, () if again else None)
         if due:
             self._put_away_files_of_ranks()
         if new := {name for name in due.keys() - progress.names if not self._exists(name)}:
@@ -57,8 +57,9 @@ class RanksFiles:
         for name in sorted(gone, reverse=True):
             self._remove(name, due[name].change.link if name in due else None)
         wrong = self._make_all(due, last, builds_on_folder=after >= 0)
-        if after >= 0 and (retried := wrong - progress.lacking):
-            whole = recipes.read(self._out, -1)[0]
+        if retried := wrong if again else wrong - progress.lacking:
+            sources = (os.fsdecode(due[name].change.source) for name in retried)
+            whole = recipes.read(self._out, -1, {*retried, *sources})[0]
             wrong -= retried - self._make_all({n: whole[n] for n in retried}, last, False)
         for name in sorted(wrong - progress.lacking):
             log.warning("%s/%s lacks steps that this folder has not", folder.WRITTEN, name)
@@ -80,7 +81,7 @@ class RanksFiles:
         progress = self._progress
         others = {name for name, was in progress.stamps.items() if _stamp(self._path(name)) != was}
         if others:
-            due = recipes.read(self._out, progress.step)[0]
+            due = recipes.read(self._out, progress.step, ())[0]
             progress.names -= {n for n in others - due.keys() if self._exists(n)}
         return not others and all(map(self._exists, progress.names))
 
@@ -202,10 +203,10 @@ class RanksFiles:
 def flaws(out: Path, reads: bool) -> Iterator[str]:
     """Of the names that the folder's changes give in full. Unless it `reads`, it compares sizes."""
     progress, home = _read_progress(out), out / folder.WRITTEN
-    for name, recipe in sorted(recipes.read(out, -1)[0].items()):
+    of_gaps = progress.lacking - recipes.read(out, progress.step, ())[0].keys()
+    for name, recipe in sorted(recipes.read(out, -1, ())[0].items()):
         path, change = home / name, recipe.change
-        is_of_a_gap = name in progress.lacking and progress.step == folder.last_step(out)
-        if not (change.digest or change.link is not None) or is_of_a_gap:
+        if not (change.digest or change.link is not None) or name in of_gaps:
             continue
         if not (_is_within(home, name) and os.path.lexists(path)):
             yield f"{folder.WRITTEN}/{name} is missing"
@@ -222,7 +223,7 @@ def flaws(out: Path, reads: bool) -> Iterator[str]:
 def move_aside(out: Path, draft: Path) -> None:
     """The files that the steps in the `draft` have changed. They are then made again without."""
     names, home = _read_progress(out).names, out / folder.WRITTEN
-    for name in sorted(recipes.read(draft, -1)[0].keys() & names):
+    for name in sorted(recipes.read(draft, -1, ())[0].keys() & names):
         if _is_within(home, name) and (_stamp(home / name) or (home / name).is_symlink()):
             _move(home / name, draft / folder.WRITTEN / name)
 

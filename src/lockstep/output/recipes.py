@@ -3,7 +3,7 @@
 import json
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path, PurePath
 from typing import NamedTuple
 
@@ -85,8 +85,13 @@ class Recipe(NamedTuple):
         return False
 
 
-def read(out: Path, after: int) -> tuple[dict[str, Recipe], bool]:
-    """By name, from the steps after that one. It also says whether all their files were there."""
+def read(
+    out: Path, after: int, in_full: Container[str] | None = None
+) -> tuple[dict[str, Recipe], bool]:
+    """By name, from the steps after that one. It also says whether all their files were there.
+
+    If only some names are wanted `in_full`, the others have just their last change.
+    """
     recipes, is_complete = dict[str, Recipe](), True
     for path in _files_of_changes(out, after):
         try:
@@ -104,6 +109,8 @@ def read(out: Path, after: int) -> tuple[dict[str, Recipe], bool]:
             elif source:
                 base, parts = recipes.get(source) or Recipe(source, [])
                 recipes[name] = Recipe(base, [*parts])
+            elif in_full is not None and name not in in_full:
+                recipes[name] = Recipe(name, [])
             recipes.setdefault(name, Recipe(name, [])).parts.append(_Part(change, path, offset))
     return recipes, is_complete
 

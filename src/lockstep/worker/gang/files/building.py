@@ -92,9 +92,9 @@ def entries_for_later_ranks(index: Index) -> dict[bytes, Entry]:
 
 def give_inputs(tree: Tree, saved: Mapping[bytes, Entry], as_links: bool = False) -> None:
     tree.path.mkdir(parents=True, exist_ok=True)
-    for name in tree.inputs:  # A folder comes before its files.
+    for name in tree.inputs:
         if name not in saved or tree.is_of_a_log(name):
-            with contextlib.suppress(FileNotFoundError):  # A step has removed its folder.
+            with contextlib.suppress(FileNotFoundError):  # A task's passing file.
                 tree.give_input(name, as_links)
 
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from lockstep.protocol.gang import WORKING_PREFIX
 from lockstep.protocol.saved_folder import Sharing
-from lockstep.worker.gang.files.versions import has_writer
+from lockstep.worker.gang.files.tree import Tree
 
 COUNT_MAX = 40_000  # Each takes one of the 65,530 mappings that Linux allows a process.
 
@@ -35,14 +35,10 @@ class StandIns:
         self.inodes: set[int] = set()
         self.was_opened = False
 
-    def wanted(self, top: Path) -> Sharing:
-        """What earlier ranks here have lacked. Some file systems have no leases."""
+    def wanted(self, tree: Tree) -> Sharing:
+        """What earlier ranks here have lacked."""
         with contextlib.suppress(OSError):
-            fd = os.open(probe := top / f"{WORKING_PREFIX}probe", os.O_RDONLY | os.O_CREAT)
-            probe.unlink()
-            has_leases = not has_writer(fd)
-            os.close(fd)
-            if has_leases:
+            if tree.has_leases:
                 return Sharing(int(self._note.readlink().name) if self._note.is_symlink() else 0)
         return Sharing.ALL
 

@@ -1,5 +1,6 @@
 """Where one node's working folder lies, and how its saved names map to its paths."""
 
+import functools
 import os
 import shutil
 import stat
@@ -53,6 +54,7 @@ class Tree:
 
     def give_input(self, name: bytes, as_link: bool = False) -> None:
         source, target = self.input_of(name), self.path / os.fsdecode(name)
+        target.parent.mkdir(parents=True, exist_ok=True)
         if stat.S_ISDIR(self.inputs[name].mode):
             target.mkdir(exist_ok=True)
         elif name in self._logs and source.stat().st_dev == self.top.stat().st_dev:
@@ -91,6 +93,16 @@ class Tree:
             path.symlink_to(os.path.normpath(self.input_of(name).parent / os.fsdecode(entry.link)))
         else:
             path.symlink_to(os.fsdecode(entry.link))
+
+    @functools.cached_property
+    def has_leases(self) -> bool:
+        """A network's file system may have none."""
+        fd = os.open(probe := self.top / f"{WORKING_PREFIX}probe", os.O_RDONLY | os.O_CREAT)
+        try:
+            return not versions.has_writer(fd)
+        finally:
+            os.close(fd)
+            probe.unlink()
 
     def now_ns(self) -> int:
         """By the clock of this file system, whose ticks may be long."""

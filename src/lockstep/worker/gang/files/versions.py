@@ -3,9 +3,11 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import stat
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
@@ -13,6 +15,8 @@ import xxhash
 from lockstep.protocol.file_changes import Spans
 from lockstep.protocol.gang import WORKING_PREFIX
 from lockstep.protocol.saved_folder import CHUNK_BYTES, GONE, Entry, Kind, digest_of
+from lockstep.worker.gang import proc
+from lockstep.worker.gang.files import descriptors
 
 _PAGE_BYTES, _PAGE_DIGEST_BYTES = 4096, 8
 _HEAD_BYTES, _END_BYTES = 128, 1024
@@ -77,6 +81,15 @@ def has_writer(fd: int) -> bool:
     except OSError:
         return True
     return False
+
+
+def written_by_ranks() -> set[bytes]:
+    """The paths that they have open for writing or mapped, for where `has_writer` cannot tell."""
+    paths = set()
+    for pid in proc.below([os.getpid()]):
+        paths |= {each.path for each in descriptors.written_by(pid, Path(os.devnull))}
+        paths.update(re.findall(rb"(?m)^\S+ ...s \S+ \S+ \d+ +(/.*)$", proc.read(pid, "maps")))
+    return paths
 
 
 def read(

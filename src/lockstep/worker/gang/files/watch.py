@@ -32,6 +32,7 @@ class Watch:
         self.changed: dict[bytes, Version] = {}  # Since then. Some may have changed back.
         self.chunks: dict[bytes, bytes] = {}  # Those of their chunks that are needed, by digest.
         self.open: set[bytes] = set()  # For writing, at the last look.
+        self._written: set[bytes] | None = None
         stamps = tree.scan()
         self._stand_ins = {n for n, stamp in stamps.items() if self.is_stand_in(stamp)}
         for name, stamp in stamps.items():
@@ -70,7 +71,7 @@ class Watch:
         if any(n in self._stand_ins or self.is_stand_in(stamps[n]) for n in names & stamps.keys()):
             raise self._guards.ask_for_more()
         names |= self._doubtful | (before.keys() - stamps.keys())
-        self._doubtful, self.open, differing = set(), set(), set()
+        self._doubtful, self.open, self._written, differing = set(), set(), None, set()
         for name in sorted(names):
             version = ABSENT
             if stamp := stamps.get(name):
@@ -90,8 +91,9 @@ class Watch:
         self.changed[name] = version._replace(entry=structs.replace(version.entry, maker=maker))
 
     def read_again(self, name: bytes, number: int) -> bytes:
-        with contextlib.suppress(OSError), self._tree.path_of(name).open("rb") as file:
-            return os.pread(file.fileno(), CHUNK_BYTES, number * CHUNK_BYTES)
+        if name in self.stamps and name not in self._stand_ins:
+            with contextlib.suppress(OSError), self._tree.path_of(name).open("rb") as file:
+                return os.pread(file.fileno(), CHUNK_BYTES, number * CHUNK_BYTES)
         return b""
 
     def _as_built(self, name: bytes, entry: Entry, is_there: bool) -> Version:
@@ -114,7 +116,7 @@ class Watch:
             return Version(self._tree.link_at(name))
         saved, twin = self.saved.get(name, ABSENT), self._twins.get(name, b"")
         with self._tree.path_of(name).open("rb") as file:
-            if versions.has_writer(fd := file.fileno()):
+            if self._has_writer(fd := file.fileno(), name):
                 self.open.add(name)
             if saved is INPUT and not twin and self._is_the_input(name, fd, stamp):
                 return INPUT
@@ -130,6 +132,13 @@ class Watch:
                     self.chunks.setdefault(digest, chunk)
 
             return _with_twin(versions.read(fd, saved, take), twin)
+
+    def _has_writer(self, fd: int, name: bytes) -> bool:
+        if self._tree.has_leases:
+            return versions.has_writer(fd)
+        if self._written is None:
+            self._written = versions.written_by_ranks()
+        return os.fsencode(self._tree.path_of(name)) in self._written
 
     def _is_the_input(self, name: bytes, fd: int, stamp: Stamp) -> bool:
         given = self._tree.inputs[name]

@@ -6,7 +6,9 @@ See journal/the-folder-is-part-of-the-step.md.
 
 import contextlib
 import fcntl
+import filecmp
 import functools
+import itertools
 import logging
 import os
 import shutil
@@ -37,7 +39,7 @@ from lockstep.protocol.gang import (
     dealt,
 )
 from lockstep.protocol.layout import unpack_indices
-from lockstep.protocol.saved_folder import Entry, Index
+from lockstep.protocol.saved_folder import CHUNK_BYTES, Entry, Index
 from lockstep.worker.gang.baton import native
 from lockstep.worker.gang.files import building, earlier_releases
 from lockstep.worker.gang.files.building import Peers
@@ -102,7 +104,7 @@ class WorkingFolder:
         peers = self._peers if self._launch.first_new else Peers(self._peers.node, 1, bytes)
         holdings = {at: self._holding(at, blocks) for at, blocks in pieces.items()}
         indexes = {at: holding.index for at, holding in holdings.items()}
-        saved = building.survey(indexes, self._stand_ins.wanted(top), peers)
+        saved = building.survey(indexes, self._stand_ins.wanted(self._tree), peers)
         self._stand_ins.sharing = saved.sharing
         self._give_inputs(saved.entries)
         tree, own = (
@@ -189,9 +191,7 @@ class WorkingFolder:
                     "rank.steps() ends"
                 )
             kept_as = name if is_new else with_suffix(name, ".after-last-step")
-            _put(self._tree.path_of(name), target := self._written / os.fsdecode(kept_as))
-            for each in (target, target.parent):
-                durable.sync(each)
+            _add(self._tree.path_of(name), self._written, kept_as)
 
     def salvage(self) -> str:
         """In a local run, keeps what a broken turn has written, such as a crash's dump.
@@ -297,6 +297,18 @@ def _partitions_of_ranks(launch: Launch, partitions: list[int]) -> dict[int, int
     ranks = [rank for rank, node in enumerate(unpack_indices(launch.owners)) if node == launch.node]
     hands = zip(ranks, dealt(partitions, len(ranks)), strict=True)
     return {rank: (hand or partitions)[0] for rank, hand in hands}
+
+
+def _add(source: Path, folder: Path, name: bytes) -> None:
+    """Another file of that name stays, as of another node."""
+    for number in itertools.count():
+        target = folder / os.fsdecode(with_suffix(name, f".{number}" * (number > 0)))
+        target.parent.mkdir(parents=True, exist_ok=True)
+        with contextlib.suppress(FileExistsError), source.open("rb") as file:
+            durable.write_file(target, iter(functools.partial(file.read, CHUNK_BYTES), b""))
+        if target.is_file() and filecmp.cmp(source, target, shallow=False):
+            durable.sync(target.parent)
+            return
 
 
 def _put(source: Path, target: Path) -> None:

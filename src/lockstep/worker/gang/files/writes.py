@@ -33,6 +33,7 @@ class Writes:
         """A statically linked program notes nothing, so a full disk counts as a failed write."""
         room = os.statvfs(self._top)
         blocks = room.f_bavail if os.geteuid() else room.f_bfree
+        self._was_full |= bool(room.f_files) and not room.f_ffree
         self._was_full |= bool(room.f_blocks) and blocks * room.f_frsize < _FULL_BYTES
 
     def read(self) -> None:
@@ -49,7 +50,7 @@ class Writes:
         for *numbers, path in _NOTE.findall(notes):
             error, rank, inode = map(int, numbers)
             if error:
-                name = os.fsdecode(path).removeprefix(f"{self._top}/")
+                name = os.fsdecode(path).removeprefix(f"{self._top}/") or "a file"
                 text = f"{os.strerror(error)}, as rank {rank} wrote {name}, {_NOT_SAVED}"
                 self._failure = self._failure or OSError(error, text)
             else:

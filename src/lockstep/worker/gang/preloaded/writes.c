@@ -24,6 +24,7 @@ int _IO_fflush(FILE *);
 void _IO_list_lock(void), _IO_list_unlock(void);
 
 static const char *rank, *notes, *restarts, *folder;  // NULL unless this process takes notes.
+static char is_noted_fd[DESCRIPTORS_MAX];
 
 // A rank calls it again, once it has set the variable. That has these four as its lines.
 __attribute__((constructor)) void lockstep_begin_noting(void) {
@@ -38,25 +39,28 @@ static int open_unseen(const char *path) {
     return syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
 }
 
-// The file is `name` within the folder `fd`, or without a name `fd` itself.
-static void note(int error, ino_t inode, int fd, const char *name) {
+// The file is `name` within the folder `fd`, or without a name `fd` itself. Returns whether it counts.
+static int note(int error, ino_t inode, int fd, const char *name) {
     char link[32] = "/proc/self/cwd", line[2 * PATH_MAX + 64];
     int kept = errno, head = snprintf(line, 64, "%d %.12s %ju ", error, rank, (uintmax_t)inode), end = head;
     if (fd != AT_FDCWD) snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (!name || *name != '/') end += readlink(link, line + head, PATH_MAX - 1);
     line[end] = 0;
     if (name) end += snprintf(line + end, PATH_MAX, *name == '/' ? "%.4000s" : "/%.4000s", name);
-    if (end > head && (starts_with(line + head, folder) || starts_with(line + head, restarts))) {
+    int counts = end > head && (starts_with(line + head, folder) || starts_with(line + head, restarts));
+    if (counts) {
         int file = open_unseen(notes), is_noted = syscall(SYS_write, file, line, end + 1) == end + 1;
         close(file);
         snprintf(line, sizeof line, "%s.failed", notes);  // An empty file needs no room.
         if (error && !is_noted) close(open_unseen(line));
     }
     errno = kept;
+    return counts;
 }
 
 void lockstep_note_writer(int fd, uintmax_t inode) {
-    if (folder) note(0, inode, fd, NULL);
+    int counts = folder && note(0, inode, fd, NULL);
+    if (fd < DESCRIPTORS_MAX) is_noted_fd[fd] = counts;
 }
 
 static int is_of_the_disk(int error) {
@@ -92,6 +96,8 @@ WATCH(ssize_t, sendfile, (int fd, int from, off_t *at, size_t n), (fd, from, at,
 WATCH(ssize_t, sendfile64, (int fd, int from, off64_t *at, size_t n), (fd, from, at, n), fd, NULL)
 WATCH(ssize_t, copy_file_range, (int from, off64_t *at, int fd, off64_t *to, size_t n, unsigned flags),
       (from, at, fd, to, n, flags), fd, NULL)
+WATCH(int, fsync, (int fd), (fd), fd, NULL)
+WATCH(int, fdatasync, (int fd), (fd), fd, NULL)
 WATCH(int, mkdir, (const char *path, mode_t mode), (path, mode), AT_FDCWD, path)
 WATCH(int, mkdirat, (int fd, const char *path, mode_t mode), (fd, path, mode), fd, path)
 WATCH(int, rename, (const char *old, const char *path), (old, path), AT_FDCWD, path)
@@ -99,6 +105,17 @@ WATCH(int, renameat, (int from, const char *old, int fd, const char *path), (fro
 WATCH(int, symlink, (const char *text, const char *path), (text, path), AT_FDCWD, path)
 WATCH(int, symlinkat, (const char *text, int fd, const char *path), (text, fd, path), fd, path)
 WATCH(int, link, (const char *old, const char *path), (old, path), AT_FDCWD, path)
+
+// A network's file system may refuse writes only when the file is closed.
+static int closed(int fd, int result) {
+    if (fd < 0 || fd >= DESCRIPTORS_MAX || !is_noted_fd[fd]) return result;
+    if (result) lockstep_note_failure(AT_FDCWD, folder);
+    return result;
+}
+
+int __close(int);  // A child of `vfork` may look nothing up.
+
+int close(int fd) { return closed(fd, __close(fd)); }
 
 // The C library's streams write by calls of its own. They remember a failure, but not its cause.
 static void note_if_failed(FILE *stream) {
@@ -129,8 +146,9 @@ __attribute__((destructor)) static void check_at_exit(void) {
 
 int fclose(FILE *stream) {
     NEXT(fclose);
-    int flushed = lockstep_check_stream(stream), error = errno, closed = next(stream);
-    return flushed ? (errno = error, flushed) : closed;
+    int flushed = lockstep_check_stream(stream), error = errno, fd = stream->_fileno;
+    int result = closed(fd, next(stream));
+    return flushed ? (errno = error, flushed) : result;
 }
 
 void clearerr(FILE *stream) {
