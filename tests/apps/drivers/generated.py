@@ -30,6 +30,8 @@ from ase.calculators.mixing import SumCalculator
 from ase.io import Trajectory, read
 from ase.md import Langevin, VelocityVerlet
 
+FAR = FOLDER + ("/plain-far" if os.environ.get("IS_PLAIN") else "/far")
+
 def small(seed):
     atoms = bulk("Cu", cubic=True)
     atoms.rattle(0.1, seed=seed)
@@ -225,13 +227,65 @@ VARIABLES = {
         "plt.figure(@ + 5); plt.plot([0, step])", "len(plt.gca().lines)",
     ),
 }  # fmt: skip
-FILES = {}
+FILES = {
+    "folders and links": Part(
+        "os.mkdir('stages@'); os.mkdir('empty@'); os.symlink('nothing', 'stages@/latest')",
+        "os.mkdir(f'stages@/{step}'); os.remove('stages@/latest')\n"
+        "Path(f'stages@/{step}.txt').write_text('x'); os.symlink(f'{step}.txt', 'stages@/latest')",
+        "sorted(os.listdir('stages@')), os.listdir('empty@'), os.readlink('stages@/latest')",
+    ),
+    "rewritten": Part(
+        "np.save('sums@.npy', np.zeros(3000)); Path('to do@').touch()",
+        "np.save('sums@.npy', np.load('sums@.npy') + 1); Path('to do@').unlink(missing_ok=True)",
+        "np.load('sums@.npy').sum()",
+    ),
+    "stamped": Part(
+        "stamp@ = f'run{time.time()}'; os.mkdir(stamp@); log@ = open(f'{stamp@}/log', 'w')",
+        "print(step, file=log@, flush=True)\nif step == 3: log@.close()\n"
+        "lines@ = Path(stamp@, 'log').read_text().split(); step == 3 and shutil.rmtree(stamp@)",
+        "lines@, len([*Path().glob('run*')])",
+    ),
+    "database": Part(
+        "import ase.db\ndb@ = ase.db.connect('all@.db')", "db@.write(atoms)\nrows@ = len(db@)\n"
+        "step == 3 and os.remove('all@.db')", "rows@",
+    ),
+    "input": Part(
+        "first@ = Path('given.in').read_text()", "Path('given.in').open('a').write(str(step))",
+        "first@, Path('given.in').read_text()", is_of_set_up=True,
+    ),
+    "removed if there": Part(
+        "far@ = Path(FAR, 'md@.xyz')\nif far@.exists(): far@.unlink()",
+        "step and atoms.write(far@, append=True)", "", is_of_set_up=True,
+    ),
+    "fresh folder": Part(
+        "far@ = Path(FAR, 'run@'); shutil.rmtree(far@, ignore_errors=True); far@.mkdir()\n"
+        "atoms.write(far@ / 'md.traj')",
+        "Trajectory(far@ / 'md.traj', 'a').write(atoms); os.system(f'echo 1 > {far@}/{step}')",
+        "", is_of_set_up=True,
+    ),
+    "removed by a shell": Part(
+        "far@ = f'{FAR}/shell@'; os.system(f'rm -rf {far@}; mkdir {far@}')\n"
+        "log@ = open(f'{far@}/log', 'w')",
+        "print(step, file=log@, flush=True)", "", is_of_set_up=True,
+    ),
+    "new folder": Part(
+        "os.mkdir(far@ := f'{FAR}/new@'); open(f'{far@}/all', 'x').close()",
+        "open(f'{far@}/all', 'a').write(str(step))\n"
+        "for n@ in range(300): Path(far@, f'{step}.{n@}').write_text('1')",
+        "", is_of_set_up=True,
+    ),
+    "log elsewhere": Part(
+        "other@ = VelocityVerlet(small(@), units.fs, logfile=f'{FAR}/md@.log')\n"
+        "other@.atoms.calc = EMT()",
+        "other@.run(1)", "", is_of_set_up=True,
+    ),
+}  # fmt: skip
 
 
-def driver(seed, parts):
-    """Its code, and its helpers by their names. It dies once at the end of each step."""
+def driver(seed, parts, folder):
+    """Its code, and its helpers by their names. It dies after each save, and in one set-up."""
     chance, helpers = random.Random(seed), {"kit/__init__.py": ""}
-    top, set_up, loop = [TOP], [], []
+    top, set_up, loop = [f"FOLDER = {str(folder)!r}", TOP], [], []
     for number, part in enumerate(chance.sample(parts, len(parts)), 1):
         make, each, shown, head, helper = (
             text.replace("@", str(number)).replace("AT_", "@") for text in part[:5]
@@ -251,8 +305,9 @@ def driver(seed, parts):
             "atoms.calc = EMT()",
             "md = Langevin(atoms, units.fs, temperature_K=300, friction=0.1, fixcm=False)",
             *set_up,
+            "os.path.exists(f'{FOLDER}/in 2') and die_once('in the set-up')",
             "for step in driver.steps(atoms):",
-            _within("\n".join(["md.run(2)", *loop, "die_once(f'in {step}')"])),
+            _within("\n".join(["md.run(2)", *loop, "step and die_once(f'in {step}')"])),
         ]
     )
     opening = "with open('shown', 'w') as shown, contextlib.ExitStack() as stack:"

@@ -1,4 +1,4 @@
-"""A generated driver that is killed in each step writes what it writes in plain Python."""
+"""A generated driver that is killed after each save writes what it writes in plain Python."""
 
 import importlib.util
 import os
@@ -23,12 +23,17 @@ def parts():
 
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + 4))
 def test_kills_change_no_byte(tmp_path, seed):
-    code, helpers = generated.driver(seed, parts())
-    (tmp_path / "kit").mkdir()
+    code, helpers = generated.driver(seed, parts(), tmp_path)
+    for name in ("kit", "far", "plain-far"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "given.in").write_text("given")
     for name, text in helpers.items():
         (tmp_path / name).write_text(text)
-    theirs = plain(path := write(tmp_path, code, STEPS, threads=1))
-    ours = files_in(run(path) / "written")
-    assert len([*tmp_path.glob("in ?")]) == STEPS
+    ours = files_in(run(path := write(tmp_path, code, STEPS, files="*.in", threads=1)) / "written")
+    theirs = plain(path) | {"given.in": (tmp_path / "given.in").read_bytes()}
+    assert len([*tmp_path.glob("in *")]) == STEPS
+    assert not [*tmp_path.rglob("*.before-step-*")]
     assert ours.pop("shown").splitlines() == theirs.pop("shown").splitlines()
     assert ours == theirs
+    far = {n: each for n, each in files_in(tmp_path / "far").items() if not n.endswith(".unsaved")}
+    assert far == files_in(tmp_path / "plain-far")

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -37,14 +36,6 @@ class FilesInPlace(Files):
         super().__init__(base, inputs, potentials)
         self.private = Path.cwd()  # The session's own folder.
         self._places = self._as_named = _AsNamed(self.private)
-
-    def open(self, name: str, mode: str, program: str | None = None) -> int:
-        """The driver may change its folder while the file is open."""
-        if address := super().open(name, mode, program):
-            stream = self.streams[address]
-            if os.path.lexists(stream.name) and not self.is_temporary(stream.name):
-                stream.name = str(Path(self._places.of(stream.name)).absolute())
-        return address
 
     def full_name(self, name: str) -> str:
         return super().full_name(self.places.present(name))
@@ -109,11 +100,14 @@ class FilesInPlace(Files):
         names = [self._places.of(each.name) for each in streams if each.writes]
         return names + programs + ["sh"] * bool(programs)
 
+    def _open_at(self, address: int, stream: Stream, mode: str) -> int:
+        """The driver may change its folder while the file is open."""
+        if os.path.lexists(stream.name) and not self.is_temporary(stream.name):
+            stream.name = str(Path(self._places.of(stream.name)).absolute())
+        return super()._open_at(address, stream, mode)
+
     def _prepare_to_write(self, name: str, appends: bool) -> None:
         """Python opens it first, so that the rank knows of it."""
         path, self._has_news = Path(self._places.of(name)), True
-        if path.is_symlink() and (earlier := self._travelling(name)) and path.samefile(earlier):
-            path.unlink()
-            shutil.copyfile(earlier if appends else os.devnull, path)
         if not name.startswith("/dev/"):
             path.open("ab" if appends else "wb").close()

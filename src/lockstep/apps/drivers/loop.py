@@ -2,11 +2,9 @@
 
 import copy
 import gc
-import os
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, Set
-from pathlib import Path
 from types import CodeType, FrameType
 from typing import Any
 
@@ -15,7 +13,9 @@ import msgspec
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.drivers import edits, set_up
+from lockstep.apps.drivers.earlier.files import Names, notes_in, take_over
 from lockstep.apps.drivers.earlier.resuming import Earlier
+from lockstep.apps.drivers.outside import Saved
 from lockstep.apps.drivers.sights import OWN_NAMES, SIGHT, VALUES, Analyses, Sight
 from lockstep.apps.drivers.state.libraries import Libraries
 from lockstep.apps.drivers.state.own_code import OwnCode
@@ -28,7 +28,7 @@ from lockstep.apps.drivers.state.variables import (
     head_of,
     import_as_before,
 )
-from lockstep.apps.drivers.written import Saved, Written
+from lockstep.apps.drivers.written import Written
 
 FORMAT = 2
 _NOT_THERE = "\nIf that is an input, name it in `files`, so that it travels with the run"
@@ -127,12 +127,17 @@ class Engine(ABC):
 class Driver:
     """What a driver's function is given."""
 
-    def __init__(self, engine: Engine, analyses: Analyses) -> None:
+    def __init__(self, engine: Engine, analyses: Analyses, steps: int) -> None:
+        self._steps = steps
         self._engine, self._analyses, self._rank = engine, analyses, engine.rank
         if (found := self._rank.restored.get("format", FORMAT)) > FORMAT:
             raise ProgramError(f"the snapshot has format {found}: upgrade Lockstep")
-        files = msgspec.msgpack.decode(self._rank.restored.get("files", b"\x80"), type=Saved)
-        self._written = Written(self._rank, engine.of_all_ranks(files))
+        files = engine.of_all_ranks(self._rank.restored.get("files", b"\x80"))
+        if found == 1:
+            saved = take_over(self._rank, [*map(notes_in, files)])
+        else:
+            saved = [msgspec.msgpack.decode(each, type=Saved) for each in files]
+        self._written = Written(self._rank, saved, engine.of_all_ranks)
         self._made_anew: list[Any] = [self]
         self._values: dict[str, Any] = {}
         self._main: Any = None
@@ -170,7 +175,7 @@ class Driver:
         """As `lockstep.Rank.keep_open`."""
         self._rank.keep_open(path)
 
-    def run(self, main: Callable[[Any], object], inputs: Mapping[str, Path]) -> None:
+    def run(self, main: Callable[[Any], object]) -> None:
         self._own = OwnCode(function := set_up.function_of(main))
         self._main, self._used_in_loop = function.__code__, set_up.attributes_in_loop(main)
         if self._rank.restored.get("format") == 1:
@@ -179,10 +184,7 @@ class Driver:
             self._engine.hook()
         self._libraries = Libraries(self._own)
         self._watch = edits.Watch(main, self._own, self._engine.places)
-        if self._rank.first_step:
-            self._written.set_aside(inputs)
-            self._engine.of_all_ranks(None)
-        sys.addaudithook(self._written.note)
+        self._written.begin_set_up()
         self._watch.begin()
         try:
             main(self)
@@ -191,7 +193,7 @@ class Driver:
             raise
         finally:
             self._watch.end()
-            self._written.put_back()  # If the set-up has failed.
+            self._written.give_up()
         if not self._has_looped:
             raise ProgramError(f"the driver has ended without reaching `{set_up.LOOP}`")
         self._engine.end()
@@ -217,8 +219,8 @@ class Driver:
             self._restore(variables, head)
         elif not self._earlier:
             self._pickled(variables)  # What cannot be saved shows before the first step.
-            self._end_set_up()
-        self._written.is_setting_up = False
+            self._written.end_set_up()
+        self._written.remove_traces()
         self._look()
         engine.settle()
         while step := rank.begin_step():
@@ -246,30 +248,18 @@ class Driver:
         engine, saved = self._engine, self._rank.restored
         earlier.require_no_edit(saved["set-up"], self._watch.called)
         variables = earlier.variables(
-            frame, self._written, anew, engine.calculators(), engine.reduce
+            frame, Names(self._rank), anew, engine.calculators(), engine.reduce
         )
         self._put_back()
         variables.restore(saved["variables"])
         engine.hook()
         engine.go_on()
 
-    def _end_set_up(self) -> None:
-        self._engine.of_all_ranks(None)
-        self._written.end_set_up()
-
     def _put_back(self) -> None:
         """The files, and the engine's own state."""
-        engine, written = self._engine, self._written
-        self._end_set_up()
-        engine.let_go_of_files()
-        written.flush()
-        engine.of_all_ranks(None)
-        written.put_back()
-        engine.of_all_ranks(None)
-        for stream in written.flush().values():  # Also one that a calculator holds.
-            if stream.seekable():
-                stream.seek(0, os.SEEK_END)
-        engine.restore(self._rank.restored)
+        self._engine.let_go_of_files()
+        self._written.end_set_up()
+        self._engine.restore(self._rank.restored)
         self._values.clear()
 
     def _pickled(self, variables: Variables) -> tuple[bytes, bytes]:
@@ -304,12 +294,14 @@ class Driver:
         self._values = {}
         for name, array in (engine.arrays() if sight else {}).items():
             step.save(name, array)
+        engine.settle()
+        self._written.settle()
         head, pickled = self._pickled(variables)
         for name, block in (engine.state() | {"head": head, "variables": pickled}).items():
             step.save_state(name, block)
-        step.save_state("files", msgspec.msgpack.encode(self._written.state()))
+        files = self._written.end_step(self._has_ended or step.number == self._steps - 1)
+        step.save_state("files", msgspec.msgpack.encode(files))
         step.save_state("format", FORMAT)
-        engine.settle()
 
 
 def _raising(error: Exception) -> Callable[[], None]:

@@ -4,7 +4,7 @@ import contextlib
 import gc
 import os
 import stat
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
@@ -26,14 +26,27 @@ def descendants(pid: int | None = None) -> list[int]:
     return [each for child in children for each in (child, *descendants(child))]
 
 
-def files_written_by(pids: Iterable[int], but: Container[int] = ()) -> set[str]:
-    """`but` are descriptors of this process."""
+def files_written_by(pids: Iterable[int], are_placed: bool = False) -> set[str]:
+    """If they `are_placed`, without those that are open for appending."""
     return {
         target
         for pid in pids
         for link, target in _open_in(pid)
-        if not (pid == os.getpid() and int(link.name) in but) and _is_written(link)
+        if _is_written(link) and not (are_placed and _appends(link))
     }
+
+
+def paths_in_use() -> set[str]:
+    """The family's open files and current folders."""
+    pids = family()
+    folders = {os.path.realpath(f"/proc/{pid}/cwd") for pid in pids}
+    return folders | {target for pid in pids for _, target in _open_in(pid)}
+
+
+def at_their_ends() -> list[int]:
+    """The descriptors by which this process is adding to a file."""
+    found = [int(link.name) for link, _ in _open_in(os.getpid()) if _is_written(link)]
+    return [e for e in found if e > 2 and os.lseek(e, 0, os.SEEK_CUR) == os.fstat(e).st_size]
 
 
 def parts_of(objects: list[Any], ends: Mapping[int, Any] = {}) -> Iterator[Any]:
@@ -71,6 +84,13 @@ def _open_in(pid: int) -> Iterator[tuple[Path, str]]:
         for link in [*Path(f"/proc/{pid}/fd").iterdir()]:
             with contextlib.suppress(OSError):
                 yield link, str(link.readlink())
+
+
+def _appends(link: Path) -> bool:
+    with contextlib.suppress(OSError):
+        words = (link.parents[1] / "fdinfo" / link.name).read_text().split()
+        return bool(int(words[words.index("flags:") + 1], 8) & os.O_APPEND)
+    return False
 
 
 def _is_written(link: Path) -> bool:

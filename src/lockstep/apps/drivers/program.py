@@ -45,11 +45,11 @@ def for_ase(
         raise ProgramError(f"a driver needs ASE 3.23 or later, not {found}: pip install -U ase")
     from lockstep.apps.drivers.with_ase import Ase
 
-    inputs = _inputs(files)
+    _inputs(files)
     analyses = Analyses(analysis or {}, [arrays] if isinstance(arrays, str) else [*arrays])
 
     def drive(rank: lockstep.Rank) -> None:
-        Driver(Ase(rank, threads), analyses).run(main, inputs)
+        Driver(Ase(rank, threads), analyses, steps).run(main)
 
     gang = lockstep.Gang(drive, mpi=False, threads=_THREADS_MAX if threads is None else threads)
     readout = {"temperature": "K", "total_energy": "eV", "time": "ps"}
@@ -72,7 +72,7 @@ def for_lammps(
     inputs, analyses = _inputs(files), Analyses(analysis or {}, per_atom.AnyName())
 
     def drive(rank: lockstep.Rank) -> None:
-        with_lammps.drive(rank, main, inputs, analyses)
+        with_lammps.drive(rank, main, inputs, analyses, steps)
 
     gang, readout = lockstep.Gang(drive, mpi=ranks != 1), columns.readout("")
     return _program(main, gang, analyses, "LAMMPS", ranks, steps, keep_every, readout)

@@ -292,6 +292,7 @@ def drive(
     main: Callable[[LammpsDriver], object],
     inputs: Mapping[str, Path],
     analyses: Analyses,
+    steps: int,
 ) -> None:
     home, usual = Path.cwd(), tempfile.tempdir
     tempfile.tempdir = str(rank.scratch)  # A rank is killed, and removes nothing itself.
@@ -300,7 +301,7 @@ def drive(
         tempfile.tempdir = usual
         os.chdir(home)
         ranks.when_torn = lambda message: rank.finish(functools.partial(_fail, message))
-        LammpsDriver(Lammps(rank, instance), analyses).run(main, inputs)
+        LammpsDriver(Lammps(rank, instance), analyses, steps).run(main)
 
 
 def _highest_id(lammps: Any) -> int:

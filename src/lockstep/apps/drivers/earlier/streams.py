@@ -5,7 +5,7 @@ import os
 import sys
 from typing import Any, NamedTuple
 
-from lockstep.apps.drivers.written import Written
+from lockstep.apps.drivers.earlier.files import Names
 
 _PLAIN = (io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _PRINTED = ("stdout", "stderr", "stdin", "__stdout__", "__stderr__", "__stdin__")
@@ -24,7 +24,7 @@ def is_file(value: Any) -> bool:
     return is_printed or is_stream
 
 
-def describe(stream: Any, written: Written) -> Stream:
+def describe(stream: Any, written: Names) -> Stream:
     for name in (each for each in _PRINTED if stream is getattr(sys, each)):
         return Stream(name)
     if stream.closed:
@@ -38,7 +38,7 @@ def describe(stream: Any, written: Written) -> Stream:
     return Stream(written.name_of(path), mode, getattr(stream, "encoding", None), stream.tell())
 
 
-def reopen(about: Stream, made: Any, written: Written) -> Any:
+def reopen(about: Stream, made: Any, written: Names) -> Any:
     """`made` is the stream that this start's set-up has opened in its place."""
     if not about.mode:
         return getattr(sys, about.name)

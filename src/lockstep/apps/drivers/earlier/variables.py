@@ -30,10 +30,10 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.drivers.earlier import shared, streams
+from lockstep.apps.drivers.earlier.files import Names
 from lockstep.apps.drivers.set_up import is_constant, names_in
 from lockstep.apps.drivers.state.own_code import CACHED
 from lockstep.apps.drivers.state.variables import lay_out, set_locals
-from lockstep.apps.drivers.written import Written
 
 Key = tuple[str, str, int]
 """Of an object of the set-up: the variable that leads to it, its kind, and which of those it is."""
@@ -57,7 +57,7 @@ class Variables:
     def __init__(
         self,
         frame: FrameType,
-        written: Written,
+        written: Names,
         made_anew: list[Any],
         calculators: list[Any],
         reduce: Callable[[Any], Reduced | None],

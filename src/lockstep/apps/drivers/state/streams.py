@@ -5,7 +5,10 @@ import gc
 import io
 import os
 import sys
+from pathlib import Path
 from typing import Any
+
+import lockstep
 
 _PLAIN = (io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _PRINTED = ("__stdin__", "__stdout__", "__stderr__")
@@ -30,6 +33,8 @@ def describe(stream: Any) -> dict[str, Any]:
     below = stream.buffer if is_text else stream
     if type(below) in _PLAIN and below.fileno() < len(_PRINTED):
         return {"printed": below.fileno(), "is_text": is_text}
+    if type(below) in _PLAIN and os.path.sameopenfile(below.fileno(), 1):  # As a cluster's logs.
+        return {"printed": 1, "is_text": is_text}
     if not is_plain(stream):
         raise TypeError(f"it has an open {type(below).__name__} that is no plain file")
     stream.flush()
@@ -43,7 +48,7 @@ def describe(stream: Any) -> dict[str, Any]:
             "buffering": 1 if stream.line_buffering else -1,
             "newline": min(newline, default=None),
         }
-    return {
+    return _contents_of(below) | {
         "name": below.name,
         "path": _path_of(below),
         "mode": below.mode.replace("b", "") if is_text else below.mode,
@@ -55,18 +60,22 @@ def describe(stream: Any) -> dict[str, Any]:
 
 def reopen(live: Any, about: dict[str, Any]) -> Any:
     """`live` is the stream that this start's set-up has opened in its place."""
+    if "printed" in about and is_file(live) and not live.closed:
+        return live
     if "printed" in about:
         stream = getattr(sys, _PRINTED[about["printed"]])
         return stream if about["is_text"] else stream.buffer
     if "path" not in about:
         return closed(live, about["name"])
+    if "contents" in about:
+        return _refilled(live, about)
     flags = os.O_APPEND * about["appends"]
 
     def opener(path: str, given: int) -> int:
         return os.open(path, given & ~(os.O_TRUNC | os.O_CREAT | os.O_EXCL) | flags)
 
     stream = open(about["path"], about["mode"], opener=opener, **about["options"])  # noqa: SIM115
-    if type(live) is type(stream) and is_plain(live) and _raw(live).mode == _raw(stream).mode:
+    if type(live) is type(stream) and _is_own(live) and _raw(live).mode == _raw(stream).mode:
         live.seek(0, os.SEEK_END)  # It drops what it has read ahead.
         os.dup2(stream.fileno(), live.fileno(), os.get_inheritable(live.fileno()))
         stream.close()
@@ -80,6 +89,30 @@ def closed(live: Any, name: Any) -> Any:
     if not is_file(live):
         _raw(live := open(os.devnull)).name = name  # noqa: PTH123, SIM115
     live.close()
+    return live
+
+
+def _is_own(live: Any) -> bool:
+    """Its file may have been removed."""
+    return not live.closed and type(_raw(live)) is io.FileIO and live.fileno() >= len(_PRINTED)
+
+
+def _contents_of(stream: Any) -> dict[str, Any]:
+    """Of a file that the program has opened for writing while it loaded, as each load does."""
+    program, path = lockstep.unzipped_bundle().program, Path(_path_of(stream))
+    is_loaded = program and stream.writable() and path.is_relative_to(program.resolve())
+    return {"contents": path.read_bytes()} if is_loaded else {}
+
+
+def _refilled(live: Any, about: dict[str, Any]) -> Any:
+    if not (is_file(live) and is_plain(live)):
+        raise TypeError(f"the program no longer opens {about['name']} while it loads")
+    flags = fcntl.fcntl(descriptor := live.fileno(), fcntl.F_GETFL)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags & ~os.O_APPEND)
+    os.pwrite(descriptor, about["contents"], 0)
+    os.ftruncate(descriptor, len(about["contents"]))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_APPEND * about["appends"])
+    live.seek(about["position"])
     return live
 
 
