@@ -206,6 +206,7 @@ VARIABLES = {
         "file@ = stack.enter_context(open(f'{here}/notes@', 'w', newline='\\r\\n'))",
         "print(step, file=file@)", "os.path.basename(file@.name)",
     ),
+    "bound method": Part("copy@, step@ = atoms.copy, md.step", "step@()", "copy@().positions[0]"),
     "trajectory": Part(
         "md.attach(stack.enter_context(Trajectory('all@.traj', 'w', atoms)))", "", "",
     ),

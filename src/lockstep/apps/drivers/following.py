@@ -70,15 +70,21 @@ def watch(look: Callable[[Any], object], count: Callable[[Any], None]) -> None:
     followers: dict[str, Any] = {"__delitem__": _remove, "extend": _extend, "__imul__": _repeat}
     followers |= {"__getitem__": _select, "copy": _copy}
     for name, follow in followers.items():
-        setattr(Atoms, name, around(getattr(Atoms, name), follow))
+        _hook(name, follow)
 
     def look_first(call: Callable[[], Any], atoms: Any, *_: Any, **__: Any) -> Any:
         look(atoms)
         return call()
 
     for name in ("wrap", "get_forces", "get_potential_energy"):
-        setattr(Atoms, name, around(getattr(Atoms, name), look_first))
+        _hook(name, look_first)
     _count_timesteps(look, count)
+
+
+def _hook(name: str, wrap: Callable[..., Any]) -> None:
+    """In the class that defines it, where a pickle looks for it."""
+    owner = next(each for each in Atoms.__mro__ if name in vars(each))
+    setattr(owner, name, around(vars(owner)[name], wrap))
 
 
 def _count_timesteps(look: Callable[[Any], object], count: Callable[[Any], None]) -> None:

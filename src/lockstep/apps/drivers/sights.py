@@ -73,9 +73,7 @@ class Sight(Struct, frozen=True):
             "atoms": self.atoms,
             "grid": lockstep.Grid(self.grid),
         }
-        return dataclasses.replace(
-            first, **changed, is_triclinic=self.box.is_triclinic, history=self.history
-        )
+        return dataclasses.replace(first, **changed, history=self.history)
 
 
 def sight_in(block: bytes) -> Sight | None:
