@@ -89,6 +89,16 @@ def test_damage_empties_this_clusters_ledger_and_no_other(place):
     from_empty(place, scenario)
 
 
+def test_a_damaged_figure_of_usage_goes_alone(place):
+    async def scenario(raw):
+        ledger, rest = CheckedLedger(raw), dict.fromkeys(["settings", "users/days/12"], OLD)
+        await ledger.swap({}, rest)
+        await raw.swap({}, {"users/days/1": wrap("users/days/1", OLD).replace(OLD, NEW)})
+        assert await ledger.read("") == rest and (await raw.read("")).keys() == rest.keys()
+
+    from_empty(place, scenario)
+
+
 @pytest.mark.parametrize("hidden", ["lead/term", "lead/lease", "runs/a", "plans/a"])
 def test_a_key_whose_name_has_rotted_is_missed_by_the_one_written_with_it(place, hidden):
     async def scenario(raw):

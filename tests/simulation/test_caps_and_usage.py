@@ -1,5 +1,6 @@
 """A user's cap and core-seconds, through changes of the leader and deaths of nodes."""
 
+import msgspec
 import pytest
 
 from lockstep.protocol import client
@@ -64,6 +65,24 @@ def test_a_cap_holds_and_the_others_get_the_rest():
 
     ask(world, client.Cap(user, 0))
     world.run_until(lambda: cores_of(world, "a") > 3)
+
+
+@pytest.mark.parametrize("backup", ["none", "an older cap", "a cap of 0.10.0"])
+@pytest.mark.parametrize("cores", [4, 0])
+def test_the_last_cap_outlasts_the_ledger(cores, backup):
+    world = World(0, [2, 2, 2])
+    if backup == "a cap of 0.10.0":
+        stored = {"format": 1, "revision": ("x", 1), "by_user": {"ada": 2.0}}
+        world.ledger.keys["users/caps"] = msgspec.msgpack.encode(stored)
+    else:
+        ask(world, client.Cap("ada", 2))
+    assert ask(world, client.Survey()).caps == {"ada": 2}
+    keys = dict(world.ledger.keys) if backup != "none" else {}
+    ask(world, client.Cap("ada", cores))
+    world.spawn(faults.kill_controllers(world, 1))
+    world.spawn(faults.restore_ledger(world, 0.5, keys))
+    world.clock.run_for(15)
+    assert ask(world, client.Survey()).caps == ({"ada": cores} if cores else {})
 
 
 def test_no_core_counts_twice_through_recoveries_and_changes_of_the_leader():

@@ -1,10 +1,12 @@
 """Gives each of the ledger's values a checksum, since neither etcd nor SQLite notices rot.
 
 A damaged ledger is emptied in one transaction. It is then a lost one, which the nodes rebuild.
+A damaged figure of usage goes alone, since nothing depends on it.
 Rot in a key's name can hide it, or bring back its revision before. That is like a backup, which
 leaders allow for, unless the key is written together with another. That one gives the damage away.
 """
 
+import logging
 from collections.abc import Iterator, Mapping
 from typing import NoReturn
 
@@ -27,6 +29,8 @@ _HEAD_BYTES = len(_MARK) + 8
 _BARE = msgspec.msgpack.Decoder(dict[str, msgspec.Raw] | list[msgspec.Raw] | int)
 _PREFIXES = (LEAD_PREFIX, RUNS_PREFIX, PLANS_PREFIX, USERS_PREFIX)
 _KEYS = (SETTINGS_KEY, HEALTH_KEY, CENSUS_KEY, DELETIONS_KEY)
+
+log = logging.getLogger(__name__)
 
 
 def wrap(key: str, value: bytes) -> bytes:
@@ -63,6 +67,10 @@ class CheckedLedger:
             if key not in _KEYS and not key.startswith(_PREFIXES):
                 continue  # Another cluster's namespace lies within this one.
             if (value := unwrap(key, stored)) is None:
+                if key.startswith(USERS_PREFIX):
+                    log.warning("the ledger's key %s was damaged, and is dropped", key)
+                    await self._ledger.swap({}, {key: None})
+                    continue
                 await self._empty(key)
             found[key] = value
             self._bare.pop(key, None)

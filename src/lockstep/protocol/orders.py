@@ -1,4 +1,4 @@
-"""The register of what people have ordered: the state of each run, drains and revocations.
+"""The register of what people have ordered: the state of each run, drains, revocations, caps.
 
 The ledger and every node keep it. Each entry has a version or only grows, so any two copies merge.
 `controller/core/membership/admin.py` sees to it that a later order has a higher version.
@@ -87,6 +87,11 @@ class Voters(Struct, frozen=True, array_like=True, order=True):
     sets: tuple[tuple[str, ...], ...] = ()  # While they change, the old set and then the new.
 
 
+class CapOrder(Struct, frozen=True, array_like=True, order=True):
+    version: int  # 0 for a cap that 0.10.0 kept only in the ledger.
+    cores: int  # 0 lifts the cap.
+
+
 class OrderRegister(Struct, frozen=True):
     runs: dict[Serial, RunOrders] = {}
     decisions: dict[str, dict[str, Decision]] = {}  # By node.
@@ -95,6 +100,7 @@ class OrderRegister(Struct, frozen=True):
     ballot: Ballot = Ballot()  # The highest that a leader has claimed.
     lineage: Lineage = {}
     drains: Drains = {}  # Only earlier releases have added to these.
+    caps: dict[str, CapOrder] = {}  # By user.
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
         each_holders = functools.partial(_merged, later=Decision.__or__)
@@ -106,6 +112,7 @@ class OrderRegister(Struct, frozen=True):
             max(self.ballot, other.ballot),
             ballots.joined(self.lineage, other.lineage),
             _merged(self.drains, other.drains, max),
+            _merged(self.caps, other.caps, max),
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
@@ -117,6 +124,7 @@ class OrderRegister(Struct, frozen=True):
             self.voters,
             self.ballot,
             _changed(self.lineage, old.lineage),
+            caps=_changed(self.caps, old.caps),
         )
 
     def upgraded(self) -> "OrderRegister":

@@ -16,6 +16,7 @@ from lockstep.controller.core.runs.slow_links import SlowLinks
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.controller.core.sharing.usage import Usage
 from lockstep.protocol import control
+from lockstep.protocol.orders import OrderRegister
 
 
 class Leader:
@@ -41,7 +42,8 @@ class Leader:
         )
         parts = (self.membership, self.registry, self.registrar, self._census, self._tombstones)
         self._usage = usage = Usage(context, ledger, now)
-        self.registry.caps = lambda: usage.caps
+        self.registrar.enter(OrderRegister(caps=usage.earlier_caps))
+        self.registry.caps = lambda: self.registrar.caps
         self.desk = ClientApi(name, context, *parts, usage, users)
         self.registry.on_phase = self.desk.on_phase
         for key, value in sorted(ledger.items()):

@@ -319,10 +319,11 @@ class ClientApi:
         if request.cores and not least <= request.cores < 2**31:
             why = f"a cap withholds whole nodes, so it needs at least {count(least, 'core')}"
             self._reply(link, Refused(why))
+        elif unheard := self._registrar.unheard():
+            self._reply(link, NotNow(f"no cap can be changed yet, {_lacking(unheard)}", leads=True))
         else:
-            self._usage.cap(
-                request.user, request.cores, functools.partial(self._administered, link)
-            )
+            self._registrar.cap(request.user, request.cores)
+            self._registrar.confirm(functools.partial(self._confirmed, link))
 
     def _listed(self) -> dict[str, Known]:
         """A lost ledger may not know a voter that orders wait for, which must be struck off."""
@@ -390,7 +391,7 @@ class ClientApi:
                 sorted(self._registrar.revoked),
                 self._registrar.absent(),
                 disputed=self._registrar.disputed,
-                caps=self._usage.caps,
+                caps=self._registrar.caps,
             )
             self._survey = (now, status)
         return self._survey[1]

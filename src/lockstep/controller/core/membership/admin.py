@@ -26,10 +26,18 @@ from lockstep.protocol.client import Drain
 from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
 from lockstep.protocol.deletions import Deletions, Serial
 from lockstep.protocol.drains import DatedDecision, Decision, Service, Tickets, dispute
-from lockstep.protocol.orders import OrderRegister, RunOrders, Stance, Voters, overruled, standing
+from lockstep.protocol.orders import (
+    CapOrder,
+    OrderRegister,
+    RunOrders,
+    Stance,
+    Voters,
+    overruled,
+    standing,
+)
 
 SETTINGS_KEY = "settings"
-SETTINGS_FORMAT = 5
+SETTINGS_FORMAT = 6
 _CHOOSE_EVERY_S = 1.0
 
 Confirmed = Callable[[list[str], float], None]
@@ -94,6 +102,10 @@ class Registrar:
         return self._known.revoked
 
     @property
+    def caps(self) -> dict[str, int]:
+        return {user: each.cores for user, each in self._known.caps.items() if each.cores}
+
+    @property
     def runs(self) -> Mapping[Serial, RunOrders]:
         """It is replaced when it changes."""
         return self._known.runs
@@ -134,6 +146,10 @@ class Registrar:
     def enter(self, news: OrderRegister) -> None:
         if (known := self._known | news.upgraded()) != self._known:
             self._known, self._is_due = known.ranked(self._known), True
+
+    def cap(self, user: str, cores: int) -> None:
+        """0 lifts it."""
+        self.enter(OrderRegister(caps={user: CapOrder(self.next_version(), cores)}))
 
     def take_stance(self, run: Serial, stops: bool) -> None:
         """Enters that a run was last told to stop, or to go on, whatever else is known of it."""
@@ -377,7 +393,7 @@ def _decode(value: bytes) -> tuple[_Head, OrderRegister]:
     if not 1 <= head.format <= SETTINGS_FORMAT:
         raise LockstepError(f"the ledger's settings have format {head.format}: upgrade Lockstep")
     register = msgspec.msgpack.decode(value, type=OrderRegister)
-    if head.format == SETTINGS_FORMAT:
+    if head.format >= 5:
         return head, register
     older = msgspec.msgpack.decode(value, type=_OlderFields)
     proposals = {

@@ -1,11 +1,10 @@
-"""Keeps each user's core-seconds by day, and the caps on users' cores, in the ledger.
+"""Keeps each user's core-seconds by day in the ledger.
 
-Neither depends on a run's record, so both outlast it. No node has a copy.
+They do not depend on a run's record, so they outlast it. No node has a copy.
 """
 
-import functools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import msgspec
 from msgspec import Struct
@@ -13,6 +12,7 @@ from msgspec import Struct
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
 from lockstep.errors import check_format
 from lockstep.protocol.client import DAY_S
+from lockstep.protocol.orders import CapOrder
 
 USERS_PREFIX = "users/"
 USERS_FORMAT = 1
@@ -39,27 +39,28 @@ class _Key:
             self.by_user = found.by_user
         self._entry, self._holder = Entry(context, key, stored), context.term.holder
         self._writes = 0
-        self._waiting: list[Callable[[float], None]] = []
+        self._is_due = False
 
     @property
     def is_at_rest(self) -> bool:
-        return not (self._waiting or self._entry.busy)
+        return not (self._is_due or self._entry.busy)
 
-    def store(self, then: Callable[[float], None] = lambda now: None) -> None:
-        self._waiting.append(then)
+    def store(self) -> None:
+        self._is_due = True
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
-        if self._waiting and not self._entry.busy:
-            waiting, self._waiting, self._writes = self._waiting, [], self._writes + 1
+        if self._is_due and not self._entry.busy:
+            self._is_due, self._writes = False, self._writes + 1
             stored = _Stored(USERS_FORMAT, (self._holder, self._writes), self.by_user)
-            self._entry.write(stored, functools.partial(_call, waiting))
+            self._entry.write(stored, lambda now: None)
 
 
 class Usage:
     def __init__(self, context: LeaderContext, ledger: Mapping[str, bytes], now: float) -> None:
         self._context = context
-        self._caps = _Key(context, _CAPS_KEY, ledger.get(_CAPS_KEY))
+        caps = _Key(context, _CAPS_KEY, ledger.get(_CAPS_KEY)).by_user  # As 0.10.0 kept them.
+        self.earlier_caps = {user: CapOrder(0, int(cores)) for user, cores in caps.items()}
         self._days = {
             int(key.removeprefix(_DAYS_PREFIX)): _Key(context, key, stored)
             for key, stored in ledger.items()
@@ -69,15 +70,6 @@ class Usage:
         self._changed, self._written = set[int](), set[int]()  # Days.
         self._written_at, self._wait_s = now - _APART_S, _WRITE_EVERY_S
         self._open_runs = 0
-
-    @property
-    def caps(self) -> dict[str, int]:
-        return {user: int(cores) for user, cores in self._caps.by_user.items()}
-
-    def cap(self, user: str, cores: int, then: Callable[[float], None]) -> None:
-        """0 lifts it."""
-        self._caps.by_user = {n: e for n, e in (self._caps.by_user | {user: cores}).items() if e}
-        self._caps.store(then)
 
     def granted(self, node: str, cores: Counter[str], now: float) -> None:
         """Counts the node's last grant, which has held until this one."""
@@ -107,16 +99,11 @@ class Usage:
         if self._changed and (has_ended or now >= self._written_at + self._wait_s):
             self._written_at, self._wait_s = now, _WRITE_EVERY_S
             self.store()
-        for key in (self._caps, *map(self._days.__getitem__, sorted(self._written))):
-            key.tick(now)
+        for day in sorted(self._written):
+            self._days[day].tick(now)
         self._written = {day for day in self._written if not self._days[day].is_at_rest}
 
     def store(self) -> None:
         for day in self._changed:
             self._days[day].store()
         self._changed, self._written = set(), self._written | self._changed
-
-
-def _call(functions: list[Callable[[float], None]], now: float) -> None:
-    for each in functions:
-        each(now)
