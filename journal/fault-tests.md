@@ -96,8 +96,8 @@ The record went to the checkers, and each output had to have the bytes of a run 
 
 - **The one find** loses nothing. On a cluster, each resume of an ASE driver left a copy of its trajectory as `NAME.before-step-N`, since ASE rewrites the file's header. It is mended.
 - **`--storage 8000067`** fails P1's checker at eb067dc2, and the runtime is right. Both holders' disks and the ledger were destroyed, and a third machine came back with step 5.
-  The checker excuses steps from the destroyed snapshot on, but not steps 6 to 8, which had been released. It stays as it is, since a wider excuse could hide a deletion that came too soon.
-- **`--healing 8500321`** reports a deleted piece, and nothing was deleted. The fault flipped bits while an fsync was under way, whose earlier image then undid them on the simulated disk. The next fsync wrote them from the cache, and the checker took that for a deletion. The simulated disk is not mended.
+  The checker excuses steps from the destroyed snapshot on, but not steps 6 to 8, which had been released. Both seeds have [since been mended](bugs/two-more-seeds-failed-by-their-checks.md).
+- **`--healing 8500321`** reports a deleted piece, and nothing was deleted. The fault flipped bits while an fsync was under way, whose earlier image then undid them on the simulated disk. The next fsync wrote them from the cache, and the checker took that for a deletion.
 - **`--healing --malleable 8000131`** seemed to hang, and passes after 176 s of a CPU.
 - **Eight reproducers fail.** Five compare two ranks with LAMMPS on one, as they did before this release. Three of those were seen to equal it on two, and one to equal it with `velocity ... loop geom`. One expects strain's former reference, one expects no wait after a power cut, and one finished only 88 of its 160 runs in time, with no leak. Those without a verdict ran out of time on the crowded CPUs, or could not set up their case.
 - **The tests' count of threads cannot see loans,** since it skips a thread that slept within 20 ms. The audit added up each thread's time on a CPU and in its queue, from `schedstat`. `tests/worker/test_process_trees.py` now takes the mean of many counts instead.

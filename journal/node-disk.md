@@ -60,7 +60,8 @@ it asks the leader for the record.
   only while the headroom is intact.
 - **Results could take the whole disk**, and so stop every other run. An archive now leaves an
   eighth of its own size free. That alone still failed on a 64 MiB disk: a SQLite checkpoint grew
-  the file by 4 MiB at once, past the floor, and another run waited 28 s.
+  the file by 4 MiB at once, past the floor, and another run waited 28 s. The eighth is now
+  [capped](bugs/run-waited-for-room-that-it-had.md) at what the other runs need.
 - **Three writes per copy** (head, data, mark) held near-empty steps to 60 a second at 21 core-ms
   each. Staging small entries for one write before the fsync, and joining replies, gave about 100
   at 11 core-ms.
@@ -81,8 +82,8 @@ system, and at most 256 MiB.
 | Write | What it must leave free |
 |---|---|
 | Records; carried state of the oldest unpublished step | Nothing. They may use the ballast. |
-| A result | An eighth of the run's archive, and as much again up to 8 MiB. It may use the ballast. |
-| A kept piece, or a written copy | The floor, and the same share of its archive |
+| A result | The floor and a step of every other active run, and 8 MiB, but each at most an eighth of the run's archive. It may use the ballast. |
+| A kept piece, or a written copy | The floor, and the same for the other runs and the journal |
 | Pieces of the oldest unpublished step, rebuilt copies, later carried state, bundles | The floor |
 | Pieces of later steps | The floor, and the largest step of every active run |
 

@@ -22,7 +22,7 @@ The mark, or *seal*, is the result's receipt. The leader gets that receipt only 
 
 - **One seal shows a loss.** It exists only once the result and all its state had their copies. A new leader that finds it waits for silent nodes that may have those, or else pledges its hash. An exact program then goes on, and a random one stops and says so.
 - **One witness without it shows that nobody saw the result.** Before, a failover and a death made a recovery publish results with one copy, in case the ledger was a backup. Now that takes a restart of every holder that answers.
-  The audit's excuse for such results has shrunk to that case.
+  Such a result is now [copied first](copy-first.md).
 
 That holds after `drain --give-up` too, which used to let such a result be replaced without a stop.
 None of 400 seeds replaces a result now (`restored_but_for_one_disk` in `tests/simulation/test_kept_results.py`).
@@ -58,5 +58,4 @@ The simulation runs up to four steps ahead of the results, so only steps that ar
 A recovery copies a saved step to new holders, and the result then goes only to those and the keepers. When all four lost their disks, the result was gone, while an old holder's leftover piece completed the snapshot.
 Any node with partition 0's piece of the last step now fetches its result.
 
-A machine that is off from before the result is made until those disks are lost cannot be sent it. Nor can the result be made again from its pieces, since that also takes the carried state before it, which may have existed only on the lost disks.
-To keep every step since the machine went would double a run's disk after each fault. The run has failed by then in any case, because the carried state after the result lay on the same disks.
+A machine that is off from before the result is made until those disks are lost cannot be sent it. If it has the whole snapshot and the carried state before it, the result is [made again](copy-first.md#making-a-lost-result-again).

@@ -51,7 +51,7 @@ Data from before 0.3.0 does not say which addresses it had, so the first start a
 |---|---|
 | An archive | Format 1 had no partition and no `large/` files. It is upgraded when it is opened, and its rows of any size are read. |
 | A packed result | Format 2 marks NaN and infinity in the line. |
-| A run's record | It is written in the new format when it next changes. Before 3, a run has its id in place of a series. Before 4, the plan lay inside the record. 4 adds the arbiter, `keep_last`, `remedies` and the compressed tables. 5 adds the nodes that are finishing shipped tasks, and the count of users' orders. 7 adds the versions of the orders that it has obeyed, and drops 6's list of stops. 8 adds each leader's last change, and the long tasks that are not compared. 9 and 10 have `in_numbers` in each doubt, as their checkpoints and `steps-in-doubt.json` do, which is ignored. 10 adds `unheard`, `tickets` for the last eight orders, and `plan_digest`. 11 adds `releases`, and the holders of partition 0 in `archives`. 12 adds `excused` to the plan, `writes`, `written`, and `overrides_to` to a change of steering. |
+| A run's record | It is written in the new format when it next changes. Before 3, a run has its id in place of a series. Before 4, the plan lay inside the record. 4 adds the arbiter, `keep_last`, `remedies` and the compressed tables. 5 adds the nodes that are finishing shipped tasks, and the count of users' orders. 7 adds the versions of the orders that it has obeyed, and drops 6's list of stops. 8 adds each leader's last change, and the long tasks that are not compared. 9 and 10 have `in_numbers` in each doubt, as their checkpoints and `steps-in-doubt.json` do, which is ignored. 10 adds `unheard`, `tickets` for the last eight orders, and `plan_digest`. 11 adds `releases`, and the holders of partition 0 in `archives`. 12 adds `excused` to the plan, `writes`, `written`, and `overrides_to` to a change of steering. 13 adds `remnants`, and `lost` to the plan. |
 | `settings` | 3 adds the voters, the ballot and each run's latest orders. 4 keeps those by leader, with whether a later one knew of them. 5 does the same for drains, in `decisions` with their tickets, and adds `lineage`. In a node's copy, `drains` is that of formats 2 to 4. |
 | `nodes` | Format 1 has no racks. |
 | The ledger's values | Those of format 1 are bare, and are wrapped when they next change. A `ledger.sqlite` of format 1 is upgraded when it is opened. |

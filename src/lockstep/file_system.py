@@ -7,6 +7,7 @@ may keep any of the 512-byte sectors that were written, and any of the names.
 import contextlib
 import errno
 import fcntl
+import fnmatch
 import io
 import mmap
 import os
@@ -117,8 +118,21 @@ class FileSystem:
     def connect(self, path: Path) -> sqlite3.Connection:
         return sqlite3.connect(path, check_same_thread=False)
 
+    def connect_to_read(self, path: Path) -> sqlite3.Connection:
+        """It creates and locks nothing, so it works on a disk that is full or read-only."""
+        options = "mode=ro&vfs=unix-none" if self.exists(Path(f"{path}-wal")) else "immutable=1"
+        uri = f"{path.absolute().as_uri()}?{options}"
+        connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
+        connection.execute("PRAGMA locking_mode = EXCLUSIVE")  # No shared memory file.
+        return connection
+
     def exists(self, path: Path) -> bool:
-        return path.exists()
+        """This and `glob` raise a disk's errors, which `pathlib` would take for absence."""
+        try:
+            path.stat()
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+        return True
 
     def size(self, path: Path) -> int:
         return path.stat().st_size
@@ -131,7 +145,10 @@ class FileSystem:
         os.utime(path)
 
     def glob(self, folder: Path, pattern: str) -> list[Path]:
-        return list(folder.glob(pattern))
+        try:
+            return [path for path in folder.iterdir() if fnmatch.fnmatchcase(path.name, pattern)]
+        except (FileNotFoundError, NotADirectoryError):
+            return []
 
     def rename(self, path: Path, target: Path) -> None:
         path.replace(target)

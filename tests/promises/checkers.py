@@ -21,6 +21,7 @@ from tests.promises.history import (
     Granted,
     Healed,
     Joined,
+    Released,
     ResultDestroyed,
     Retracted,
     Rewound,
@@ -47,6 +48,7 @@ class Snapshot:
     saved_at: float | None = None
     digest: str | None = None
     destroyed: bool = False  # The test left some piece of it without a copy.
+    released: bool = False  # Some piece of it has no copy, also since its result was published.
 
 
 def saved_snapshots(history):
@@ -58,13 +60,18 @@ def _snapshots(history):
     partitions = {each.run: each.partitions for each in of(history, Begun)}
     snapshots, digests = {}, defaultdict(dict)
     holders, doubled, held = defaultdict(dict), defaultdict(set), defaultdict(set)
-    for event in of(history, Stored, Destroyed):
+    released = defaultdict(set)
+    for event in of(history, Stored, Destroyed, Released):
+        if isinstance(event, Released):
+            released[event.piece].add(event.node)
+            continue
         if isinstance(event, Stored):
             version = (event.run, event.step, event.generation)
             snapshot = snapshots.setdefault(version, Snapshot(*version))
             piece = (event.run, event.step, event.partition, event.generation)
             holders[piece][event.node] = event.machine
             held[event.node].add(piece)
+            released[piece].discard(event.node)
             digests[version][event.partition] = int(event.digest or "0", 16)
             if len(set(holders[piece].values())) > 1:
                 doubled[version].add(event.partition)
@@ -80,6 +87,9 @@ def _snapshots(history):
             if len(set(holders[piece].values())) < 2:
                 doubled[run, step, generation].discard(partition)
             snapshots[run, step, generation].destroyed |= not holders[piece]
+    for (run, step, partition, generation), nodes in released.items():
+        is_gone = nodes and nodes >= holders[run, step, partition, generation].keys()
+        snapshots[run, step, generation].released |= bool(is_gone)
     return list(snapshots.values())
 
 
@@ -104,6 +114,13 @@ def p1_saved(history):
         if end.complete and end.expected is not None and count != len(expected):
             yield f"{run} has {len(end.lines)} results, not {len(expected)}"
     snapshots = sorted(_snapshots(history), key=lambda each: (each.step, not each.destroyed))
+    # Its result had taken the place of its pieces, and the test destroyed that.
+    spent = [
+        each
+        for each in snapshots
+        if each.released
+        and any(line.snapshot == each.digest for line in gone.get((each.run, each.step), ()))
+    ]
     # What follows a destroyed snapshot cannot be published either, until it is simulated again.
     excused_before = Counter()
     for snapshot in snapshots:
@@ -121,11 +138,13 @@ def p1_saved(history):
             continue
         if not line and any(each.snapshot == snapshot.digest for each in gone.get((run, step), ())):
             continue
+        if snapshot in spent:
+            continue
         if line:
             yield f"step {step} of {run} was saved, but another version of it was published"
         elif ends[run].complete:
             yield f"step {step} of {run} was saved, but is not in the output"
-    yield from _simulated_again(snapshots)
+    yield from _simulated_again(snapshots, spent)
     retractions = of(history, Retracted)
     for seen in of(history, Seen):
         run, step = seen.run, seen.line.step
@@ -143,7 +162,7 @@ def _destroyed_results(history):
     return dict(gone)
 
 
-def _simulated_again(snapshots):
+def _simulated_again(snapshots, spent):
     """The output of a deterministic program cannot show it. `snapshots` are in step order."""
     latest = Counter()
     for each in snapshots:
@@ -153,7 +172,7 @@ def _simulated_again(snapshots):
         if each.destroyed:
             broken_off.add((each.run, each.generation))
         kept = each.saved_at is not None and (each.run, each.generation) not in broken_off
-        if kept and latest[each.run, each.step] > each.generation:
+        if kept and each not in spent and latest[each.run, each.step] > each.generation:
             yield f"step {each.step} of {each.run} was saved, and was simulated again"
 
 

@@ -36,7 +36,7 @@ class Stored(Event, frozen=True):
 class Destroyed(Event, frozen=True):
     """The test destroyed a node's copies: all, or one (run, step, partition, generation).
 
-    Power loss and the system's own deletions are not recorded. They excuse nothing.
+    Power loss and the system's own deletions are not recorded as this.
     """
 
     node: str
@@ -58,6 +58,13 @@ class Line(Struct, frozen=True, gc=False):
     snapshot: str | None = None  # In hex: the digest of the snapshot that it was made from.
     state: str | None = None  # With `parent`: a trajectory has parent[n] == state[n - 1].
     parent: str | None = None
+
+
+class Released(Event, frozen=True):
+    """A node has deleted its copy of a piece whose result was published."""
+
+    node: str
+    piece: tuple[str, int, int, int]
 
 
 class ResultDestroyed(Event, frozen=True):
@@ -182,6 +189,7 @@ AnyEvent = (
     | Joined
     | Denied
     | Retracted
+    | Released
     | ResultDestroyed
     | Rewound
     | Ended

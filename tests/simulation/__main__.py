@@ -11,6 +11,7 @@ from collections import Counter
 
 from lockstep.protocol.record import Phase
 from tests.promises import history
+from tests.simulation.disk_errors import ail
 from tests.simulation.faults import FAULTS
 from tests.simulation.ordering import give_orders, give_orders_apart, give_orders_with_wrong_dates
 from tests.simulation.resting import rest
@@ -80,6 +81,13 @@ def main():
         action="store_const",
         const=write,
         help="the same, with files that the results only name",
+    )
+    parser.add_argument(
+        "--disk-errors",
+        dest="play",
+        action="store_const",
+        const=ail,
+        help="drain and lose disks while others cannot answer",
     )
     parser.add_argument(
         "--resting",

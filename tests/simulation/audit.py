@@ -17,11 +17,11 @@ from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.protocol import homes
 from lockstep.protocol.drains import Service
 from lockstep.protocol.record import Key, Kind, Phase, Term
-from tests.promises.checkers import LAG_MAX
 from tests.promises.history import (
     Destroyed,
     Elected,
     Frontier,
+    Released,
     ResultDestroyed,
     Retracted,
     Rewound,
@@ -55,7 +55,6 @@ class Audit:
         self.alone = set()  # The runs and attempts that had one machine.
         self._lives = 0
         self._began_at = {}  # By run and generation.
-        self._inherited = {}  # By run: its record when a leader last took it over while active.
         self._ruined_at = {}  # By run: when a fault last destroyed the last copy of something.
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
@@ -90,7 +89,6 @@ class Audit:
         # A leader that learns of a forgotten epoch leaps past it without waiting for its own lease.
         self._lives += bool(self.ledgers and before) and term.epoch > before.epoch + 1
         self.ledger_of[term] = self._lives
-        self._inherited |= {run: each for run, each in self.records.items() if each.phase.active}
         self._world.note(Elected, term.epoch, self._lives)
 
     def stored(self, host, copy):
@@ -121,6 +119,9 @@ class Audit:
             live = [(each.step, each.generation) for each in record.live]
             needed = record.phase is not Phase.DELETED and (key.step, key.generation) in live
             assert not needed, f"{host.name} deleted {key}, which the ledger still needs"
+            if key.step <= allowed_by.published:
+                piece = (key.run, key.step, key.partition, key.generation)
+                self._world.note(Released, host.name, piece)
         elif key.kind is Kind.RESULT and allowed_by and not allowed_by.is_obsolete(key):
             is_spread = key.step <= homes.spread_through(allowed_by)
             assert is_spread, f"{host.name} deleted {key} before it was due at its homes"
@@ -247,29 +248,18 @@ class Audit:
         if record.published > old.published and not (old.degraded and self.given_up):
             keys += [record.key(Kind.CARRY, record.published, each) for each in partitions]
             keys.append(record.key(Kind.RESULT, record.published, 0))
-        # A recovery publishes stored results as it finds them, with a way back, if a forgotten
-        # ledger may have shown them or what they were made from is gone. So may a lone machine
-        # whose mates were given up. Neither excuses a snapshot.
-        lost = (key.step for key in self.lost if key.run == record.id)
-        gone = any(old.published <= step <= record.published for step in lost)
-        cause = self.ledgers or (record.degraded and self.given_up) or gone
-        cause = cause or self._has_no_witness(old, record.published)
-        found = cause and old.phase is not Phase.RUNNING and record.fallback
+        found = old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:
                 continue  # The run ends with this result, so nothing follows from the state.
-            least = 1 if found and key.kind is not Kind.PIECE else 2
+            least = 1 if found and key.kind is not Kind.PIECE and self._is_alone() else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
 
-    def _has_no_witness(self, old, step):
-        """Whether a leader has inherited the record, and no holder can say what was sealed."""
-        inherited, leader = self._inherited.get(old.id), self._world.leader
-        if not (inherited and inherited.attempt == old.attempt and leader and leader.core.leader):
-            return False
-        names = old.plan.layout(step).all_holders if old.plan.layouts else ()
-        holders = (self._world.host(n) for n in names if n in leader.core.leader.membership.up)
-        has_lasted = (each.started_at < self._began_at[old.id, old.attempt] for each in holders)
-        return step <= inherited.published + LAG_MAX and not any(has_lasted)
+    def _is_alone(self):
+        """Whether one machine is left, and an operator has given up on another."""
+        leader = self._world.leader and self._world.leader.core.leader
+        up = leader.membership.up.values() if leader else ()
+        return result_rules.has_given_up(self._world) and len({n.member.machine for n in up}) < 2
 
     def _check_loss(self, old, record):
         """A run does not end before a saved step whose result is stored, with its settings."""

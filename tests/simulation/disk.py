@@ -247,6 +247,9 @@ def _is_intact(manifest, data, at):
 def _overwrite(inode, data, at):
     if inode.data[at : at + len(data)] == inode.durable[at : at + len(data)]:
         inode.data[at : at + len(data)] = data
+    for image in inode.syncing:  # Or an fsync that is under way would undo the damage for a while.
+        if image[at : at + len(data)] == inode.durable[at : at + len(data)]:
+            image[at : at + len(data)] = data
     inode.durable = inode.durable[:at] + data + inode.durable[at + len(data) :]
 
 

@@ -2,7 +2,8 @@
 
 A power cut keeps or loses each unsynced sector, size and name by itself. As on Linux, a failed
 fsync leaves its pages in the cache and calls them clean, so that no later fsync writes them.
-SQLite is trusted: a database is real but in memory, and a commit is atomic and durable.
+SQLite is trusted: a database is real but in memory, and a commit is atomic and durable. As in WAL
+mode, even a reader needs a new file beside it, unless it was opened only to be read.
 """
 
 import errno
@@ -35,12 +36,19 @@ class Drive:
     room: int = Urgency.LATER  # The least urgent write that fits. Below 0, nothing does.
     failing: bool = False
     hung: bool = False  # No fsync ends.
+    read_only: bool = False
+    without_inodes: bool = False  # No file or folder can be made, although there is room.
+    unreadable: float = 0.0  # The share of reads that fail. A dead disk has 1, and is `failing`.
     write_s: float = 0.02
     copies_on_write: bool = True  # As on Btrfs and ZFS, even an overwrite needs room.
 
     @property
     def is_full(self):
         return self.room <= Urgency.ESSENTIAL
+
+    @property
+    def gives_errors(self):
+        return self.failing or self.read_only or self.without_inodes or self.unreadable > 0
 
     def refuses(self, path):
         """Pieces are the first to lack room, being the largest."""
@@ -55,13 +63,17 @@ class Inode:
         self.durable, self.durable_size = b"", 0
         self.version = self.durable_version = 0
         self.dropped = set()  # The pages that a failed fsync has called clean.
+        self.syncing = []  # What each fsync that is under way will make durable.
         self.written_at = 0.0
         self.database = None
+        self.has_bad_index = False  # Of a database. Only a scan still finds its rows.
         self.parsed = (None,)  # For `Disk`: some durable bytes, and what it found in them.
 
     def copy(self):
         twin = Inode()
-        vars(twin).update(vars(self), data=self.data.copy(), dropped=self.dropped.copy())
+        vars(twin).update(
+            vars(self), data=self.data.copy(), dropped=self.dropped.copy(), syncing=[]
+        )
         if self.database:
             twin.database = sqlite3.connect(":memory:")
             if self.database.execute("PRAGMA page_count").fetchone()[0]:
@@ -153,6 +165,8 @@ class FileSystem:
 
     def open(self, path, flags=os.O_RDONLY, mode=0o666):
         path = str(path)
+        if flags & os.O_ACCMODE != os.O_RDONLY and self.drive.read_only:
+            raise _error(errno.EROFS, path)
         if flags & os.O_CREAT and path not in self.disk.inodes:
             self._create(path, Inode())
         elif flags & os.O_EXCL:
@@ -167,8 +181,14 @@ class FileSystem:
             inode = self.open(path, os.O_RDWR | os.O_CREAT).inode
         except OSError as error:
             raise _sqlite_error(error) from None
-        inode.database = inode.database or sqlite3.connect(":memory:")
-        return Connection(self, str(path), inode.database)
+        if self.drive.without_inodes:
+            raise _sqlite_error(_error(errno.ENOSPC), sqlite3.SQLITE_CANTOPEN)
+        return Connection(self, str(path), inode)
+
+    def connect_to_read(self, path):
+        if not self.exists(path):
+            raise _sqlite_error(_error(errno.ENOENT), sqlite3.SQLITE_CANTOPEN)
+        return Connection(self, str(path), self._inode(str(path)))
 
     def exists(self, path):
         return str(path) in self.disk.inodes
@@ -183,13 +203,18 @@ class FileSystem:
         self._inode(str(path)).written_at = self.threads.process.clock.now
 
     def glob(self, folder, pattern):
+        self.read()
         names = (path.removeprefix(f"{folder}/") for path in self.disk.below(folder))
         return [Path(folder, name) for name in fnmatch.filter(names, pattern) if "/" not in name]
 
     def rename(self, path, target):
         inode = self._inode(str(path))
         self._create(str(target), inode, nbytes=0)
+        if is_set_aside := Path(target).name.startswith("damaged-"):  # Its rows stay readable.
+            self.disk.settle(str(target), inode)
         self.disk.bind(str(path), None)
+        if is_set_aside:
+            self.disk.settle(str(path), None)
 
     def remove(self, path):
         if self.exists(path):
@@ -202,7 +227,7 @@ class FileSystem:
 
     def remove_folder(self, folder):
         self.threads.check()
-        if self.exists(folder) and not self.drive.failing:
+        if self.exists(folder) and not (self.drive.failing or self.drive.read_only):
             for path in [*self.disk.below(folder), str(folder)]:
                 self.disk.bind(path, None)
 
@@ -227,9 +252,15 @@ class FileSystem:
     def lock(self, path):
         return True
 
+    def read(self):
+        if self.drive.unreadable and self.threads.random.random() < self.drive.unreadable:
+            raise _error(errno.EIO)
+
     def change(self, nbytes=0):
         """Before any write, which needs `nbytes` of new space. Most reach the cache regardless."""
         self.threads.check()
+        if self.drive.read_only:
+            raise _error(errno.EROFS)
         if nbytes > 0 and self.drive.room < 0:
             raise _error(errno.ENOSPC)
         if self.drive.failing and self.threads.random.random() < 0.2:
@@ -253,6 +284,8 @@ class FileSystem:
     def _create(self, path, inode, nbytes=1):
         self._inode(_parent(path))
         self.change(nbytes)
+        if nbytes and self.drive.without_inodes:
+            raise _error(errno.ENOSPC, path)
         self.disk.bind(path, inode)
 
 
@@ -264,6 +297,7 @@ class File(OpenFile):
 
     def read_at(self, nbytes, offset):
         assert not self.closed
+        self._fs.read()
         count = max(min(nbytes, self.inode.size - offset), 0)
         return bytes(self.inode.data[offset : offset + count]).ljust(count, b"\0")
 
@@ -297,13 +331,17 @@ class File(OpenFile):
         inode, fs = self.inode, self._fs
         if (version := inode.version) == inode.durable_version:
             return
-        data, size = inode.to_write_back(), inode.size
-        fs.wait_for_disk()
+        inode.syncing.append(image := bytearray(inode.to_write_back()))
+        size = inode.size
+        try:
+            fs.wait_for_disk()
+        finally:
+            inode.syncing = [each for each in inode.syncing if each is not image]
         if fs.drive.failing:
             inode.drop_dirty_pages()
             raise _error(errno.EIO, self.name)
         if version > inode.durable_version:
-            inode.durable, inode.durable_size, inode.durable_version = data, size, version
+            inode.durable, inode.durable_size, inode.durable_version = bytes(image), size, version
             fs.disk.on_change(self.name)
 
     def uncache(self, offset=0, nbytes=0):
@@ -320,12 +358,23 @@ class File(OpenFile):
 class Connection:
     """A commit takes time, can fail, and may be durable before it returns."""
 
-    def __init__(self, fs, path, database):
-        self.execute = database.execute
-        self.close = database.rollback
+    def __init__(self, fs, path, inode):
+        inode.database = inode.database or sqlite3.connect(":memory:")
+        self.close = inode.database.rollback
         self._fs = fs
         self._path = path
-        self._database = database
+        self._inode = inode
+        self._database = inode.database
+
+    def execute(self, query, values=()):
+        try:
+            self._fs.read()
+        except OSError as error:  # SQLite takes some of them for damage.
+            codes = [sqlite3.SQLITE_IOERR] * 9 + [sqlite3.SQLITE_CORRUPT]
+            raise _sqlite_error(error, self._fs.threads.random.choice(codes)) from None
+        if self._inode.has_bad_index and " results " in query and "rowid" not in query:
+            raise _sqlite_error(_error(errno.EUCLEAN), sqlite3.SQLITE_CORRUPT)
+        return self._database.execute(query, values)
 
     def executescript(self, script):
         if "journal_mode" in script:
@@ -349,8 +398,11 @@ class Connection:
 
     def _begin_commit(self):
         self._fs.wait_for_disk(0.5)
-        if self._fs.drive.failing or self._fs.drive.room < 0:
-            raise _sqlite_error(_error(errno.EIO if self._fs.drive.failing else errno.ENOSPC))
+        drive = self._fs.drive
+        if drive.failing or drive.read_only:
+            raise _sqlite_error(_error(errno.EIO))
+        if drive.room < 0:
+            raise _sqlite_error(_error(errno.ENOSPC))
 
 
 def _parent(path):
@@ -361,8 +413,8 @@ def _error(number, *path):
     return OSError(number, os.strerror(number), *path)
 
 
-def _sqlite_error(cause):
+def _sqlite_error(cause, code=None):
     error = sqlite3.OperationalError(cause.strerror)
     full = cause.errno == errno.ENOSPC
-    error.sqlite_errorcode = sqlite3.SQLITE_FULL if full else sqlite3.SQLITE_IOERR
+    error.sqlite_errorcode = code or (sqlite3.SQLITE_FULL if full else sqlite3.SQLITE_IOERR)
     return error

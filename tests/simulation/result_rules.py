@@ -13,7 +13,7 @@ def check_write(world, old, record, machines, began_at):
         _check_due(world, record, step, machines)
     if old.fallback and not record.fallback and record.published > old.fallback.published:
         _check_way_back(world, old, record, machines)
-    if record.attempt > old.attempt and not _has_given_up(world):
+    if record.attempt > old.attempt:
         _check_served(world, record)
 
 
@@ -72,7 +72,7 @@ def _check_way_back(world, old, record, machines):
         assert is_safe, f"{key} has only ever had one copy, and no way back"
 
 
-def _has_given_up(world):
+def has_given_up(world):
     """A leader obeys that order before the ledger has it."""
     leader = world.leader and world.leader.core.leader
     return world.audit.given_up or bool(leader and leader.membership.given_up)
@@ -80,9 +80,19 @@ def _has_given_up(world):
 
 def _check_served(world, record):
     """A new attempt keeps every result that any disk would serve, or compares its own with it."""
+    leader = world.leader and world.leader.core.leader
+    given_up = leader.membership.given_up if leader else ()
+    sealed = {
+        each.receipt.step
+        for host in world.hosts
+        if host.name not in given_up
+        for each in host.disk.seals(record.id)
+    }
     for host in world.hosts:
         theirs = host.disk.records.get(record.id)
         for step in range(record.published + 1, theirs.published + 1 if theirs else 0):
+            if host.name in given_up and step not in sealed:
+                break  # Only machines that the operator gave up have any sign of it.
             key = Key(record.id, step, Kind.RESULT, 0, theirs.era(step))
             known = (*record.pledged, *(each for each, _ in record.replaced))
             is_kept = key not in host.disk.results or any(each <= step for each in known)

@@ -257,6 +257,8 @@ def test_a_paused_run_resumes_after_a_power_cut_without_one_of_its_two_holders()
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart):
     story = fast()
+    # Or no later step is saved, from which the run could go on.
+    story.run_until(lambda: all(h.agent.node.runs[RUN].record.published >= 3 for h in story.hosts))
     ahead_of_the_ledger(story)
     step = story.record.published + later
     story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, step, 3))

@@ -8,6 +8,7 @@ from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults, storage
+from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.world import World
@@ -152,11 +153,13 @@ def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(u
         needed = key.step in saved and not story.record.is_obsolete(key)
         assert not needed or len(story.audit.holders(key) & others) >= 2
     story.begin(faults.empty_disk, 1, leaving)
-    ask(story, leaving, draining=False)
     for host in story.hosts:
         if host is not leaving and host.machine not in others:
             host.restart()
     story.owners[RUN].holds = 0
+    assert call(story, client.Drain(leaving.name))
+    story.wait(1)  # The first request, which has no ticket, is repeated until it has a quorum.
+    ask(story, leaving, draining=False)
     story.finish()
 
 

@@ -6,7 +6,6 @@ import pytest
 
 from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
-from tests.promises.history import Stored
 from tests.simulation import faults
 from tests.simulation.disk import Disk
 from tests.simulation.ordering import call
@@ -16,9 +15,9 @@ from tests.simulation.users import Reader
 from tests.simulation.verdict import judge
 
 
-def with_keepers_apart(steps=30, costs_s=(0.1, 0.4)):
+def with_keepers_apart(steps=30, costs_s=(0.1, 0.4), **options):
     """The keepers have no cores, so they hold no piece."""
-    story = Story(0, costs_s, partitions=4, steps=steps, nodes_min=4)
+    story = Story(0, costs_s, partitions=4, steps=steps, nodes_min=4, **options)
     for number, cores in enumerate([0, 0, 2, 2, 2, 2]):
         story.add_node(f"machine-{number}", cores)
     story.reach(3)
@@ -89,7 +88,7 @@ class ReaderOf(Reader):
         super().__init__(story, "cyd", story.owners[RUN])
 
     def _awake(self, stores):
-        is_free = self.now > self._until
+        is_free = self.clock.now > self._until
         return super()._awake([each for each in stores if is_free or each.name == self._only])
 
 
@@ -170,18 +169,7 @@ def test_the_run_stops_if_each_copy_of_such_a_result_was_emptied_or_put_back():
 @pytest.mark.parametrize("first", range(0, 40, 10))
 def test_one_holder_s_disk_is_enough_to_keep_what_readers_have_seen(first):
     for seed in range(first, first + 10):
-        assert problems_of(restored_but_for_one_disk(seed)) == [], seed
-
-
-def problems_of(story):
-    """The checker cannot tell that a put-back disk has also lost a piece that it had deleted."""
-    story.wait(0.99)  # The disks are swapped, and their nodes are still off.
-    keys = (key for host in story.hosts for key in host.disk.files if key.kind is Kind.PIECE)
-    left, spec = {(key.step, key.partition) for key in keys}, story.record.spec
-    steps = {each.step for each in story.history if isinstance(each, Stored)}
-    lost = {n for n in steps for p in range(spec.partitions) if (n, p) not in left}
-    excused = tuple(f"P1: step {step} of run was saved" for step in lost)
-    return [each for each in judge(story) if not each.startswith(excused)]
+        assert judge(restored_but_for_one_disk(seed)) == [], seed
 
 
 def restored_but_for_one_disk(seed):
@@ -262,19 +250,20 @@ def test_steering_cannot_reach_such_a_result():
     finish_with(story, seen)
 
 
-def test_a_result_that_a_recovery_published_is_made_again_if_its_only_copy_is_lost():
+def test_a_result_that_a_recovery_published_is_made_again_if_its_copies_are_lost():
     story = Story(4, deterministic=True).reach(3)
     informed, backup, seen = seen_from_one_keeper(story)
-    [other] = {*story.holders()} - {informed}
     story.begin(faults.empty_disk, 1, informed)
     restore(story, backup)
     story.run_until(lambda: story.record.fallback, every_s=0.0001)
-    other.stop()
     steps = range(story.record.fallback.published + 1, story.record.published + 1)
-    other.disk.erase(keys := [story.record.key(Kind.RESULT, step, 0) for step in steps])
-    story.audit.destroyed(other, keys)
-    assert lost_results(story) == list(steps)
-    other.restart()
+    for host in (holders := hosts_with(story, steps[0])):
+        host.stop()
+        host.disk.erase(keys := [story.record.key(Kind.RESULT, step, 0) for step in steps])
+        story.audit.destroyed(host, keys)
+    assert len(holders) == 2 and lost_results(story) == list(steps)
+    for host in holders:
+        host.restart()
     finish_with(story, seen)
     assert lost_results(story) == []
 
@@ -291,8 +280,9 @@ def test_a_power_cut_does_not_stop_a_random_program(seed):
 
 
 def test_a_former_holder_that_still_has_the_last_snapshot_fetches_its_result():
-    story = with_keepers_apart(costs_s=(costs_s := [0.1, 3]))
-    costs_s[0] = 500
+    story = with_keepers_apart(costs_s=(0.1, 3), tasks=1)
+    # One long task stops the simulation. Two on one node could keep the analysis from its core.
+    vars(story.programs[RUN])["cost_s"] = lambda side, step, at: (0.1 if at else 500, 3)[side]
     story.wait(1)
     _, former = story.holders()
     story.begin(faults.lose_power, 20, former)

@@ -155,7 +155,7 @@ def recovery_problem(ledger, disks, saved, stale):
                 return "a step is called lost"
             if len(silent) < 2 and not restarted and not stale:
                 return "the run waits for one dead machine"
-        elif found.lost or found.applied(record).reach < saved:
+        elif found.lost or found.applied(record, record.plan).reach < saved:
             return "a saved step is left out"
     return ""
 

@@ -114,7 +114,7 @@ class Vault(Process):
     def _die(self, error):
         """Like the real one, it ends when a thread fails, and takes its agent along."""
         drive = self._host.drive
-        if not (drive.failing or drive.is_full):
+        if not (drive.gives_errors or drive.is_full):
             raise error
         self._world.log(f"  the vault of {self._host.name} dies: {error}")
         if self.agent:

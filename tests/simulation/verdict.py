@@ -151,7 +151,10 @@ def _is_excused(world, record, program):
         _FLAWS[program.flaw] in record.error or (program.flaw == "crashes" and killed)
     ):
         return record.published == program.flawed_step - 1
-    if "lost with the ledger and both keepers' disks" in record.error:
+    if "lost with every copy of its hash" in record.error:
+        lost = (key for key in world.audit.lost if (key.run, key.kind) == (record.id, Kind.RESULT))
+        if record.published + 1 in {key.step for key in lost if not world.audit.holders(key)}:
+            return True
         return world.audit.ledgers > 0 and len(world.replaced_disks & {*record.archives}) >= 2
     if redone := _DIFFERS.match(record.error):
         step = int(redone[1])

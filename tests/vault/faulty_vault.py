@@ -7,6 +7,7 @@ sluggish       reads beyond a file's first 4 MiB wait
 bad-INODE      the first sector of that file cannot be read
 ruined-NAME    the file of that name cannot be opened
 scrubbing      if it is there at the start, days pass in moments
+scrubbing-once the same, but only for the first check at rest
 no-libssl      if it is there at the start, no OpenSSL library can be loaded
 synced         a folder that gets each file as it was when its last fsync began
 """
@@ -75,6 +76,8 @@ def open_file(fs, path, *more):
 if fault("scrubbing").exists():
     scrub.FIRST_AFTER_S = scrub.EVERY_S = run.STILL_S = 0.1
     service._IDLE_TICK_S = 0.1
+if fault("scrubbing-once").exists():
+    scrub.FIRST_AFTER_S, service._IDLE_TICK_S = 0.1, 0.1
 if fault("no-libssl").exists():
     streams.lib = None
 os.fdatasync, os.pwrite, os.pread = sync, write, read

@@ -258,3 +258,18 @@ def test_a_record_of_a_later_release_is_not_read_by_guessing(lab):
     node.kill()
     node.launch(stderr=subprocess.PIPE)
     assert b"needs a newer Lockstep" in node.process.communicate(timeout=60)[1]
+
+
+def test_a_damaged_database_keeps_no_other_copy_from_its_check(lab):
+    hurt, whole = lab.node(faulty=True), lab.node()
+    data, written = noise(2 << 20), key(0, kind=Kind.WRITTEN)
+    for node in (hurt, whole):
+        node.write_result(0)
+        node.write(written, a=data)
+        node.keep(0, phase=Phase.PAUSED)
+    hurt.kill()
+    flip(hurt.folder, data[-30:])
+    flip(hurt.folder / "runs" / RUN / "results", b"SQLite format 3")
+    hurt.fault("scrubbing-once").touch()
+    hurt.start()
+    until(lambda: not [*hurt.folder.rglob("written/large/*")])  # So a repair replaces it.

@@ -1,5 +1,6 @@
 """Damage, failed fsyncs, power loss and full disks."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -14,6 +15,7 @@ from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import vault as v
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.record import Kind, Phase, Term
+from lockstep.protocol.result import Kept, receipt_of
 from tests.vault.harness import (
     BUNDLE,
     BUNDLE_DIGEST,
@@ -23,6 +25,7 @@ from tests.vault.harness import (
     flip,
     key,
     noise,
+    packed_result,
     record,
     until,
 )
@@ -327,3 +330,86 @@ def test_a_ruined_file_of_one_run_counts_against_the_disk_only_while_it_runs(lab
     assert node.call(v.Unpack(RUN, BUNDLE_DIGEST)).cause is v.Cause.DAMAGED
     node.keep(phase=phase)
     assert node.call(v.Unpack(RUN, BUNDLE_DIGEST)).cause is v.Cause.FENCED
+
+
+def inside(node, command):
+    """Runs a shell command among the mounts of a `cramped` node."""
+    enter = ["nsenter", "-t", str(node.process.pid), "-U", "-m", "--preserve-credentials"]
+    subprocess.run([*enter, "sh", "-c", command], check=True)
+
+
+@pytest.mark.parametrize("how", ["read-only", "without inodes"])
+@pytest.mark.parametrize("has_journal", [False, True])
+def test_a_disk_that_takes_no_new_file_serves_all_that_it_has(cramped, how, has_journal):
+    node, folder = cramped
+    node.keep()
+    piece, result = node.write(key(1), a=noise(5000)), node.write_result(0)
+    database = folder / "runs" / RUN / "results" / "results.db"
+    files = {path: path.read_bytes() for path in database.parent.glob("results.db*")}
+    node.keep(0, phase=Phase.PAUSED)
+    until(lambda: not Path(f"{database}-wal").exists())
+    for path, data in files.items() if has_journal else ():  # As after a crash.
+        path.write_bytes(data)
+    if how == "read-only":
+        inside(node, f"mount --bind {node.folder} {node.folder}")
+        inside(node, f"mount -o remount,bind,ro {node.folder}")
+    else:
+        inside(node, f"mount -o remount,nr_inodes=100 {node.folder}")
+        with pytest.raises(OSError, match="No space"):
+            for number in itertools.count():
+                (folder / f"stranger-{number}").touch()
+    with node.client() as client:
+        found = [manifest.copy for k in (piece, result) for manifest, _ in client.copies([k.key])]
+    assert found == [piece, result]
+
+
+@pytest.mark.parametrize("kind", ["piece", "piece at the start", "large result", "program"])
+def test_a_vault_that_cannot_read_a_copy_does_not_say_that_it_has_none(lab, kind):
+    node = lab.node(faulty=True)
+    node.keep(nodes=[node])
+    is_piece = kind.startswith("piece")
+    copy = node.write(key(1), a=noise(5000)) if is_piece else node.write_result(0, nbytes=2 * MB)
+    with node.client() as client:
+        client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
+    node.keep(0, nodes=[node])
+    pattern = "*.segment" if is_piece else "*.zip" if kind == "program" else "large/*"
+    [path] = node.folder.rglob(pattern)
+    (fault := node.fault(f"bad-{path.stat().st_ino}")).touch()
+    if kind in ("piece at the start", "program"):
+        node.restart()
+
+    def ask():
+        with node.client() as client, contextlib.suppress(Unavailable):
+            if kind == "program":
+                return b"".join(client.open_bundle(RUN, BUNDLE_DIGEST)) == BUNDLE, False
+            return bool([*client.copies([copy.key])]), client.is_unsure
+        return False, client.is_unsure
+
+    assert ask() == ask() == (False, True)
+    fault.unlink()
+    assert ask() == (True, False)
+
+
+@pytest.mark.parametrize("sides", ["0", "1", "01"])
+def test_a_search_gets_no_answer_while_the_seals_cannot_be_read(lab, sides):
+    node = lab.node(faulty=True)
+    node.keep()
+    seals = [Kept(1, receipt_of(packed_result(step))) for step in range(2)]
+    for seal in seals:
+        node.do(v.KeepSeal(RUN, seal))
+    paths = [next(node.folder.rglob(f"seals.{side}")) for side in sides]
+    for fault in (faults := [node.fault(f"bad-{path.stat().st_ino}") for path in paths]):
+        fault.touch()
+    node.restart().keep(generation=2, attempt=1)
+    assert node.call(v.SurveyCopies(RUN, 2)).cause is v.Cause.DAMAGED
+    for fault in faults:
+        fault.unlink()
+    assert node.call(v.SurveyCopies(RUN, 2)).seals == seals
+
+
+def test_a_run_s_files_may_take_all_but_the_reserve(cramped):
+    node, _ = cramped
+    node.keep()
+    blobs = node.blobs(a=noise(2 * MB))
+    for step in range(24):  # Beside 4 MiB of reserve, 2 of ballast and up to 6 for the journal.
+        node.do(v.Write(key(step, kind=Kind.WRITTEN), blobs))

@@ -56,6 +56,7 @@ class Search:
         """`status` has the run's plan, which names the homes of its results."""
         self._credential = credential
         self._record = status.record
+        self._unsure: set[str] = set()  # Their disks gave errors.
         self._members = status.record.plan.member | {store.name: store for store in status.stores}
 
     def gap(self, steps: range) -> Gap | None:
@@ -65,7 +66,7 @@ class Search:
         for name in names:
             if steps and (held := next(self._copies(name, steps), None)):
                 steps = range(first, held[0])
-        silent = sorted(name for name in names if name not in self._members)
+        silent = sorted(n for n in names if n not in self._members or n in self._unsure)
         return Gap(steps, silent) if steps else None
 
     def read(self, steps: range) -> Iterator[bytes | Gap]:
@@ -97,6 +98,9 @@ class Search:
                 for at in range(0, len(steps), _STEPS_AT_ONCE):
                     some = steps[at : at + _STEPS_AT_ONCE]
                     keys = [self._record.key(Kind.RESULT, step, 0) for step in some]
-                    yield from ((each.key.step, packed) for each, packed in vault.copies(keys))
+                    for each, packed in vault.copies(keys):
+                        self._unsure.update([name] * vault.is_unsure)
+                        yield each.key.step, packed
+                    self._unsure.update([name] * vault.is_unsure)
         except (OSError, Unavailable):
             del self._members[name]

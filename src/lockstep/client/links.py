@@ -49,7 +49,10 @@ class Links:
     def read(
         self, member: Member, keys: list[Key], timeout_s: float, with_bytes: bool = True
     ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-        """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
+        """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link.
+
+        So it does after the last of them, if the node's disk may have hidden another.
+        """
 
         def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
             with _link():
@@ -61,6 +64,8 @@ class Links:
             unless_read_out.callback(vault.close)
             for manifest, chunks in vault.open_copies(keys, with_bytes):
                 yield manifest, watched(chunks)
+            if vault.is_unsure:
+                raise Unavailable(f"node {member.name} cannot read its disk")
             unless_read_out.pop_all()
         self._idle[member.name, timeout_s] = vault
         self.close(but=self._idle_max)

@@ -54,6 +54,7 @@ class VaultClient:
         connect_s: float = 0.0,
     ) -> None:
         self.member = member
+        self.is_unsure = False  # It could not tell whether it has something that it was asked for.
         self._timeout_s = timeout_s
         connection, self.peer = self._connect(credential, connect_s)
         self._channel = Channel(connection, _REPLIES)
@@ -109,7 +110,9 @@ class VaultClient:
             if at % _KEYS_PER_REQUEST == 0:
                 self._send(request(keys[at : at + _KEYS_PER_REQUEST]))
             reply = self._channel.receive()
-            if not isinstance(reply, bulk.Lacking):
+            if isinstance(reply, bulk.Lacking):
+                self.is_unsure |= reply.is_unsure
+            else:
                 manifest = self._expect(bulk.Found, reply).manifest
                 yield manifest, self._chunks(manifest.nbytes * with_bytes)
 
@@ -206,6 +209,7 @@ class VaultClient:
     def _expect(self, kind: type[T], reply: bulk.Reply | None = None) -> T:
         reply = reply or self._channel.receive()
         if isinstance(reply, bulk.Lacking):
+            self.is_unsure |= reply.is_unsure
             raise Unavailable(f"node {self.member.name} {reply.reason}")
         if isinstance(reply, bulk.Refused):
             raise LockstepError(reply.reason)

@@ -256,6 +256,7 @@ class LogPart(Message, frozen=True):
 
 class Lacking(Message, frozen=True):
     reason: str
+    is_unsure: bool = False  # Its disk gave an error, so it may well have a good copy.
 
 
 class Refused(Message, frozen=True):

@@ -113,8 +113,14 @@ class Search(Struct, frozen=True, array_like=True):
 
     serial: int  # Of the run's homes. For pieces and carried state, of its plan.
     through: int  # The last step that it covered.
-    failed: tuple[str, ...]  # Only these sources may still have one of the copies.
+    failed: tuple[str, ...]  # These sources did not answer.
     in_vain: bool = True  # Or else it got them all, and more have come due since.
+    unsure: tuple[str, ...] = ()  # These could not read their disks.
+
+    @property
+    def unanswered(self) -> tuple[str, ...]:
+        """Only these sources may still have one of the copies."""
+        return self.failed + self.unsure
 
 
 class Lack(Struct, frozen=True, array_like=True):
@@ -142,6 +148,8 @@ class Disk(Struct, frozen=True):
     catching_up: tuple[str, ...] = ()  # Runs whose results or kept pieces it has yet to check.
     without_program: tuple[str, ...] = ()  # Runs whose program it has asked others for in vain.
     checkpoints: dict[str, Outcome] = {}  # By run.
+    handing_over: tuple[str, ...] = ()  # Runs whose homes have yet to vouch for some of its copies.
+    without_room: dict[str, int] = {}  # By run whose repair waits for room: the bytes that it has.
 
 
 class LongTask(Struct, frozen=True, array_like=True):
@@ -172,7 +180,7 @@ class Report(Message, frozen=True):
     disk: Disk
     memory_bytes: int = 0  # Held by blocks.
     grants_refused: int = 0
-    disk_failing: bool = False  # It cannot keep a record, or list its copies.
+    disk_failing: bool = False  # It cannot write, or list its copies.
     long_tasks: list[LongTask] = []  # One for each run that has any.
     clock: float = 1.0  # The work in one second of its CPU time, against a reference CPU.
     is_leaving: bool = False  # It is to be stopped, once no run needs it.
@@ -230,6 +238,25 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
         return Key(run, self.step, self.kind, partition, self.generation)
 
 
+class Unread(Struct, frozen=True, array_like=True):
+    """What a disk may well have, although it gave errors."""
+
+    groups: tuple[Key, ...] = ()  # Each stands for all partitions, and has partition 0.
+    may_be_any: bool = False  # Of the pieces and carried states.
+
+    @classmethod
+    def of(cls, groups: Iterable[Key | None]) -> "Unread":
+        found = {*groups}
+        return cls(tuple(sorted(each for each in found if each)), None in found)
+
+    def __bool__(self) -> bool:
+        return bool(self.groups) or self.may_be_any
+
+    def covers(self, key: Key) -> bool:
+        group = Key(key.run, key.step, key.kind, 0, key.generation)
+        return group in self.groups or (self.may_be_any and not key.kind.has_homes)
+
+
 class Inventory(Message, frozen=True):
     """Sent once the node durably refuses copies from older generations."""
 
@@ -241,6 +268,8 @@ class Inventory(Message, frozen=True):
     unreadable: bool = False  # It began with ruined files, which hold nothing that it confirmed.
     behind: bool = False  # It lacks the last published result.
     seals: list[Kept] = []
+    unread: Unread = Unread()
+    last_archived: int = -1  # If the run has remnants: the last step that its archives have.
 
 
 class Fatal(Message, frozen=True):
@@ -334,6 +363,7 @@ class Duplicated(Message, frozen=True):
     complete: bool
     through: int = -1  # The holder has all its pieces up to this step.
     unreachable: str = ""  # The node that a copy could not be sent to.
+    number: int = 0  # Of the order.
 
 
 class Reached(Message, frozen=True):
@@ -404,11 +434,12 @@ class Recall(Command, frozen=True):
 
 
 class Duplicate(Command, frozen=True):
-    """A draining node is to send each of these copies to the node that is named with it."""
+    """A node is to send each of these copies to the node that is named with it."""
 
     run: str
     generation: int
     copies: list[tuple[Key, str]]
+    number: int = 0  # Within the generation. A drain has only one order.
 
 
 class Widen(Command, frozen=True):

@@ -8,7 +8,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from lockstep.protocol.arena import Source
-from lockstep.protocol.control import Disk, Fatal, KeptOrders
+from lockstep.protocol.control import Disk, Fatal, KeptOrders, Unread
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.orders import OrderRegister
@@ -57,6 +57,7 @@ class Send(Message):
     generation: int  # The sender's, for the target's fence. A restored key has an older one.
     target: Member
     blobs: dict[str, Blob] | None
+    order: int | None = None  # The number of the leader's `Duplicate`, if no attempt sends it.
 
 
 class Load(Message):
@@ -195,6 +196,8 @@ class Surveyed(Message):
     unreadable: bool = False  # It has files that it could not read at its start.
     behind: bool = False  # It lacks the last published result.
     seals: list[Kept] = []
+    unread: Unread = Unread()
+    last_archived: int = -1
 
 
 class Unpacked(Message):

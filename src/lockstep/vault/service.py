@@ -238,7 +238,7 @@ class Service:
             self._stirred.clear()
 
     def _state(self) -> Disk:
-        space = self._disk.space
+        space, runs = self._disk.space, self._disk.runs()
         return Disk(
             space.free_bytes(),
             space.full,
@@ -253,10 +253,22 @@ class Service:
             self._as_home.searches.repeated.copy(),
             self._as_holder.searches.repeated.copy(),
             {run.id: lack for run in self._disk.runs() if (lack := run.lack)},
-            tuple(run.id for run in self._disk.runs() if run.is_catching_up()),
+            tuple(run.id for run in runs if run.is_catching_up()),
             tuple(run.id for run in self._disk.runs() if run.lacks_program),
             self._exporter.outcomes.copy() if self._exporter else {},
+            tuple(run.id for run in runs if run.is_handing_over()),
+            {run.id: run.nbytes() for run in self._without_room(runs)},
         )
+
+    def _without_room(self, runs: list[StoredRun]) -> list[StoredRun]:
+        """Those whose repairs, or whose very records, wait for room."""
+        repairing = set[StoredRun]().union(*(each.without_room for each in self._repairs))
+        starved = self._disk.space.starved() if self._disk.space.full else set()
+        return [
+            run
+            for run in runs
+            if run in repairing or (run.id in starved and run.latest is not run.kept)
+        ]
 
     def _stir(self) -> None:
         if not self._stirred.is_set():

@@ -42,6 +42,7 @@ class Steps:
         self.works: defaultdict[tuple[Side, int], dict[str, Work]] = defaultdict(dict)
         self.computed_at: dict[int, float] = {}
         self.await_homes = False
+        self.began_after: int | None = None  # The last result, when this leader first saw it run.
         self._receipts: dict[int, Receipt] = {}
         self._rebuilt: defaultdict[int, set[str]] = defaultdict(set)  # Who has its restored pieces.
 
@@ -63,13 +64,19 @@ class Steps:
         for step in range(record.saved, message.through + 1):
             self._rebuilt[step].add(node)
 
-    def confirm(self, record: RunRecord) -> RunRecord:
-        """Saves each adopted step that has its second copies. After the last, new steps may."""
+    def confirm(self, record: RunRecord, is_short: bool = False) -> RunRecord:
+        """Saves each adopted step that has its second copies.
+
+        After the last, new steps may be saved, unless the run `is_short` of other copies.
+        """
         if record.degraded and record.reach > record.saved:
             return record  # One machine cannot tell whether an adopted step ever was on two.
         while not record.saving and self._is_rebuilt(record, min(record.saved + 1, record.reach)):
             saved = min(record.saved + 1, record.reach)
-            record = with_saved(structs.replace(record, saving=saved == record.reach), saved)
+            if is_short and saved == record.saved:
+                break
+            saving = saved == record.reach and not is_short
+            record = with_saved(structs.replace(record, saving=saving), saved)
             if record.saving and not record.degraded:
                 record = structs.replace(record, fallback=None)
         return record
@@ -80,7 +87,7 @@ class Steps:
             return None  # So that a paused run has published all that it saved.
         if not record.may_copy(step) or not self._complete(record, Side.SIMULATION, step):
             return None
-        works = list(self.works.pop((Side.SIMULATION, step)).values())
+        works = self._take(record, Side.SIMULATION, step)
         saved = SavedStep(step, record.generation, add_digests(*(work.digest for work in works)))
         return with_saved(structs.replace(record, live=(*record.live, saved)), step), works
 
@@ -96,8 +103,8 @@ class Steps:
             raise Mismatch(f"result {step} does not match its snapshot and the result before")
         if record.pledged.get(step) == UNKNOWN_HASH:
             raise Mismatch(
-                f"result {step} may have been seen, and was lost with the ledger and both keepers' "
-                "disks, so nothing shows whether it comes out differently now\n"
+                f"result {step} may have been seen, and was lost with every copy of its hash, "
+                "so nothing shows whether it comes out differently now\n"
                 f"{TO_REPLACE} any that were lost."
             )
         if record.pledged.get(step, receipt.hash) != receipt.hash:
@@ -124,7 +131,8 @@ class Steps:
             live=tuple(each for each in record.live if each.step >= min(step + 1, record.saved)),
             thin=step if record.degraded else record.thin,
         )
-        return as_asked(record, receipt), list(self.works.pop((Side.ANALYSIS, step)).values())
+        record = record.with_hash_noted(step, receipt.hash)
+        return as_asked(record, receipt), self._take(record, Side.ANALYSIS, step)
 
     def forget_through(self, record: RunRecord) -> None:
         """Drops late repeats, and the steps that a record from a node has leapt over."""
@@ -146,5 +154,10 @@ class Steps:
         return len(rebuilt) >= len(holders) and rebuilt >= holders
 
     def _complete(self, record: RunRecord, side: Side, step: int) -> bool:
-        works = self.works.get((side, step))
-        return works is not None and len(works) == len(record.plan.placement(step).nodes)
+        works, owners = self.works.get((side, step)), record.plan.placement(step).partitions_of
+        return works is not None and len(works) >= len(owners) and works.keys() >= owners.keys()
+
+    def _take(self, record: RunRecord, side: Side, step: int) -> list[Work]:
+        """Only the owners' reports count."""
+        owners = record.plan.placement(step).partitions_of
+        return [work for node, work in self.works.pop((side, step)).items() if node in owners]

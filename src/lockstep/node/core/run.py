@@ -172,7 +172,7 @@ class NodeRun:
         if record.published != old.published or not record.phase.active:
             self._load_crashes = 0
             self._alterations.clear()
-            for key in [key for key in self._held if record.is_obsolete(key)]:
+            for key in [key for key in self._held if not record.is_needed_on(name, key)]:
                 del self._held[key]
         self._manage_program()
         self._proceed(now)
@@ -296,11 +296,16 @@ class NodeRun:
     def on_surveyed(self, generation: int, reply: vault.Reply, now: float) -> None:
         if generation != self.record.generation or not isinstance(reply, vault.Surveyed):
             return
+        if self._surveyed and not self._is_asked():  # A repeat, for a search that has ended.
+            return
         self._held = {copy.key: copy for copy in reply.copies}
         self._surveyed = True
         if self._is_asked():
             found = (Holding.of(reply.copies), reply.damaged, reply.results, reply.unreadable)
-            self._announce(Inventory(self.record.id, generation, *found, reply.behind, reply.seals))
+            more = (reply.behind, reply.seals, reply.unread, reply.last_archived)
+            inventory = Inventory(self.record.id, generation, *found, *more)
+            self._news = [n for n in self._news if n == inventory or not isinstance(n, Inventory)]
+            self._announce(inventory)
         self._proceed(now)
 
     def on_copied(
@@ -309,9 +314,11 @@ class NodeRun:
         generation = (request.key if isinstance(request, vault.Write) else request).generation
         if generation != self.record.generation:
             return
-        if self._duplication and (outcome := self._duplication.answered(request, reply)):
-            self._duplication = None
-            self._tell_leader(outcome)
+        if isinstance(request, vault.Send) and request.order is not None:
+            if self._duplication and (outcome := self._duplication.answered(request, reply)):
+                self._duplication = None
+                self._tell_leader(outcome)
+            return
         if not self.attempt:
             return
         key = request.copy.key if isinstance(request, vault.Load) else request.key

@@ -69,6 +69,9 @@ class Plan(Struct, frozen=True, dict=True):
     vacated: tuple[str, ...] = ()  # Drained holders whose copies have all reached other nodes.
     owed: tuple[str, ...] = ()  # They have been away from a gang, and have yet to get ranks again.
     excused: tuple[str, ...] = ()  # Drained from the crew before any layout. They keep their seats.
+    # The keepers and homes that the last recoveries lost, until their copies are made again. Each
+    # has the incarnation that would bring them back, or 0.
+    lost: dict[str, int] = {}
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:

@@ -16,7 +16,7 @@ from lockstep.protocol.record.spec import LAG_STEPS_MAX, RunSpec
 from lockstep.protocol.steering import keep_every
 from lockstep.protocol.written import WrittenSteps
 
-RECORD_FORMAT = 12
+RECORD_FORMAT = 13
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 
@@ -81,6 +81,20 @@ class Fallback(Struct, frozen=True):
     saved: int
     live: tuple[SavedStep, ...]
     chain: bytes
+
+
+class Remnant(Struct, frozen=True):
+    """A recovery went on without these nodes, which together had all that the run then needed."""
+
+    nodes: tuple[str, ...]
+    state: Fallback
+    hashes: dict[int, bytes] = {}  # Of the results that its steps have had since.
+
+    def has(self, key: Key) -> bool:
+        if key.kind is Kind.CARRY:
+            return key.step == self.state.published
+        made = ((each.step, each.generation) for each in self.state.live)
+        return key.kind is Kind.PIECE and (key.step, key.generation) in made
 
 
 class Unheard(Struct, frozen=True, array_like=True):
@@ -158,6 +172,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     first_result: int = 0  # Above 0 for a run that came from a checkpoint.
     thin: int = -1  # The last step whose result had one copy, until it has two.
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
+    remnants: tuple[Remnant, ...] = ()  # Until their nodes are back.
     holds: dict[str, SavedStep] = {}  # By `Hold.by`: clients are copying these to checkpoints.
     checkpoints: Checkpoints = Checkpoints()
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
@@ -252,7 +267,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def tombstone(self) -> "RunRecord":
         """The record of the run once it is deleted."""
         plan = Plan(self.revision + 1)
-        return structs.replace(self, phase=Phase.DELETED, plan=plan, error="", eras=())
+        return structs.replace(self, phase=Phase.DELETED, plan=plan, error="", eras=(), remnants=())
 
     def with_program_noted(self, release: str) -> "RunRecord":
         """For an attempt that begins to run, and so knows which steps are left to it."""
@@ -264,6 +279,18 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         if not releases or releases[-1].release != release:
             releases += (use,)
         return structs.replace(self, programs=programs, releases=releases)
+
+    def with_hash_noted(self, step: int, hash: bytes) -> "RunRecord":
+        """For a result that is being published."""
+        if not any(step <= each.state.live[-1].step for each in self.remnants):
+            return self
+        remnants = tuple(
+            structs.replace(each, hashes=each.hashes | {step: hash})
+            if step <= each.state.live[-1].step
+            else each
+            for each in self.remnants
+        )
+        return structs.replace(self, remnants=remnants)
 
     def keeps(self, step: int) -> bool:
         """Whether a step's snapshot stays until the run is deleted."""
@@ -334,6 +361,11 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         """Whether to leave an obsolete copy on its disk for now. No promise depends on it."""
         held = (*self.holds.values(), self.checkpoints.wanted)
         return any(each is not None and key.step == each.step for each in held)
+
+    def is_needed_on(self, node: str, key: Key) -> bool:
+        """A node that returns keeps its obsolete copies until the run is seen to do without."""
+        is_remnant = (node in each.nodes and each.has(key) for each in self.remnants)
+        return not self.is_obsolete(key) or any(is_remnant)
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether a copy may be deleted. Nothing else allows it."""

@@ -22,6 +22,7 @@ class _Reviewed(NamedTuple):
     filled: int = -1  # Nothing is lacking up to this step.
     clean: int = -1  # Nothing at all is amiss up to this one.
     caught_up: bool = False  # Since the first step was judged, it has once lacked nothing.
+    has_surplus: bool = True  # Until a whole review has left none. Keepers have what comes later.
 
 
 class Share:
@@ -33,6 +34,7 @@ class Share:
         self._node = node
         self._listed = listed
         self._doubts = 0
+        self._vouched: tuple[object, set[Key]] = None, set()
         self._spare: int | None = None  # From this step on, copies were not yet known to stay.
         self._reviewed = _Reviewed()
 
@@ -47,6 +49,14 @@ class Share:
         """Whether it may lack copies that it once had, and not just the latest ones."""
         return homes.due_through(kept, self.kind) >= 0 and not self._valid(kept).caught_up
 
+    def is_handing_over(self, kept: RunRecord) -> bool:
+        """Whether it may have a copy that belongs to other homes, and that one has yet to read."""
+        return homes.due_through(kept, self.kind) >= 0 and self._valid(kept).has_surplus
+
+    def overlook(self, kept: RunRecord, keys: list[Key]) -> None:
+        """Both homes have read these, and this disk does not let them be deleted."""
+        self._vouched = _basis(kept, self._doubts, -1), self._overlooked(kept).union(keys)
+
     def filled(self, kept: RunRecord) -> int:
         """The last published step up to which no copy is lacking."""
         filled = self._valid(kept).filled
@@ -54,7 +64,7 @@ class Share:
 
     def review(self, kept: RunRecord) -> Iterator[Stretch]:
         """The caller mends what it can of each. One that stays amiss holds up no later one."""
-        doubts, (_, filled, clean, caught_up) = self._doubts, self._valid(kept)
+        doubts, (_, filled, clean, caught_up, had_surplus) = self._doubts, self._valid(kept)
         if self._spare is not None:
             clean = min(clean, self._spare - 1)
         self._spare = (
@@ -62,15 +72,18 @@ class Share:
         )
         first, end = max(clean + 1, kept.first_result), homes.due_through(kept, self.kind)
         filled, clean = max(filled, first - 1), first - 1
+        has_surplus = False
         while True:
             caught_up |= filled >= end
-            self._reviewed = _Reviewed(_basis(kept, doubts, filled), filled, clean, caught_up)
+            found = filled, clean, caught_up, had_surplus and (has_surplus or first <= end)
+            self._reviewed = _Reviewed(_basis(kept, doubts, filled), *found)
             if first > end:
                 return
             last = min(first + _STRETCH_STEPS[self.kind] - 1, end)
             if any(stretch := self._look(kept, first, last)):
                 yield stretch
                 stretch = self._look(kept, first, last)
+            has_surplus |= bool(stretch.surplus)
             if filled >= first - 1:
                 filled = stretch.lacking[0].step - 1 if stretch.lacking else max(filled, last)
             if clean == first - 1 and not any(stretch):
@@ -82,12 +95,18 @@ class Share:
         same = reviewed.basis == _basis(kept, self._doubts, reviewed.filled)
         return reviewed if same else _Reviewed()
 
+    def _overlooked(self, kept: RunRecord) -> set[Key]:
+        basis, keys = self._vouched
+        return keys if basis == _basis(kept, self._doubts, -1) else set()
+
     def _look(self, kept: RunRecord, first: int, last: int) -> Stretch:
         held = dict.fromkeys(self._listed(first, last))
         counting = (key for key in held if key == kept.key(key.kind, key.step, key.partition))
+        surplus = (key for key in counting if homes.is_surplus(kept, self._node, key))
+        overlooked = self._overlooked(kept)
         return Stretch(
             [key for key in homes.due(kept, self._node, self.kind, first, last) if key not in held],
-            [key for key in counting if homes.is_surplus(kept, self._node, key)],
+            [key for key in surplus if key not in overlooked],
             [key for key in held if kept.is_obsolete(key)],
         )
 

@@ -20,7 +20,7 @@ from lockstep.protocol.bulk import BUNDLE_BYTES_MAX, CHUNK_BYTES, Chunk, Damaged
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
-from lockstep.vault.util.files import remove_drafts, uncache
+from lockstep.vault.util.files import is_failing, remove_drafts, uncache
 
 _FILES_MAX = 100_000
 _PREPARED = "prepared"  # The folder of the inputs that only a run's start reads.
@@ -53,6 +53,7 @@ class Bundles:
         self._space = space
         self._on_loss = on_loss
         self._checked: set[bytes] = set()
+        self._doubted: set[bytes] = set()
         self._unpacked: dict[bytes, _Unpacking] = {}  # By this process: it did not fsync them.
         self._numbers = itertools.count(1)
         self._excused: set[bytes] = set()
@@ -68,16 +69,30 @@ class Bundles:
         return digest in self._checked
 
     def exists(self, digest: bytes) -> bool:
-        """Unlike `has`, it never reads the file."""
-        return self._fs.exists(self._zip(digest))
+        """Whether there is a file that no read has put in doubt. Unlike `has`, it reads none."""
+        with contextlib.suppress(OSError):
+            return digest not in self._doubted and self._fs.exists(self._zip(digest))
+        return False
 
     def has(self, digest: bytes) -> bool:
-        if digest not in self._checked:
-            with contextlib.suppress(OSError):
-                if file_digest(self._zip(digest), self._fs) == digest:
-                    self._fs.sync(self._folder)
-                    self._checked.add(digest)
+        """Whether it can count on a copy."""
+        with contextlib.suppress(OSError):
+            if digest not in self._checked and self.is_sound(digest):
+                self._fs.sync(self._folder)
+                self._checked.add(digest)
         return digest in self._checked
+
+    def is_sound(self, digest: bytes) -> bool:
+        """Reads the file. Raises `OSError` if the disk does not tell."""
+        try:
+            is_sound = file_digest(self._zip(digest), self._fs) == digest
+        except FileNotFoundError:
+            return False
+        except OSError:
+            self._doubted.add(digest)
+            raise
+        (self._doubted.discard if is_sound else self._doubted.add)(digest)
+        return is_sound
 
     def store(self, digest: bytes, chunks: Iterable[Chunk]) -> None:
         self._make_folder(self._folder)
@@ -240,6 +255,7 @@ class Bundles:
     def _forget(self, digest: bytes, error: Exception) -> None:
         log.warning("dropped %s: %s", self._zip(digest), error)
         self._checked.discard(digest)
+        self._doubted.add(digest)
         self._on_loss()
 
 
@@ -259,4 +275,6 @@ def _opened(fs: FileSystem, path: Path) -> Iterator[zipfile.ZipFile]:
                     raise BadBundle(f"the bundle's file {member.filename!r} lies outside it")
             yield bundle
     except (*_ZIP_ERRORS, ValueError) as error:
+        if isinstance(cause := error.__context__, OSError) and is_failing(cause):
+            raise cause from None  # `zipfile` takes it for a sign of another format.
         raise BadBundle(f"the bundle is not a readable zip file: {error}") from None

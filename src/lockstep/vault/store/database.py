@@ -5,15 +5,16 @@ See docs/internals/formats.md.
 
 import contextlib
 import errno
-import functools
 import itertools
 import logging
+import math
 import sqlite3
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from lockstep.file_system import FileSystem
+from lockstep.protocol.bulk import CHUNK_BYTES
 from lockstep.protocol.record import Key
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import uncache
@@ -27,6 +28,7 @@ _RowNumbers = dict[tuple[Any, ...], list[int]]  # By step, generation and partit
 
 _SELECT_ROW = "SELECT checksum, manifest, data FROM results"
 _BAD_ROWS_MAX = 30_000  # In a row. Fewer lie below one inner page of the table.
+_SCAN_AGAIN_FACTOR = 10  # A scan that met the disk's errors counts for so many times its length.
 _SHRINK_FROM_BYTES = 32 << 20  # More than a keeper frees with each stripe.
 _COPIED_BYTES_MAX = 256 << 20
 _ERRORS = (sqlite3.Error, UnicodeDecodeError)  # A message may quote a rotten byte.
@@ -35,6 +37,7 @@ _PASSING = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL),
 )
 """These say nothing about the file's contents. Damage can show as any other error."""
+_UNWRITABLE = (*_PASSING, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_FULL)
 
 _SETTINGS = f"""
 PRAGMA locking_mode = EXCLUSIVE;  -- No shared memory file, so network file systems work.
@@ -68,6 +71,14 @@ def row_id(key: Key) -> dict[str, int]:
     return {"step": key.step, "generation": key.generation, "partition": key.partition}
 
 
+class _Scan(NamedTuple):
+    """Of a file that was set aside."""
+
+    rows: _RowNumbers
+    error: OSError | None = None  # The disk's, so the file may have further rows.
+    until: float = math.inf
+
+
 class Database:
     def __init__(
         self,
@@ -83,8 +94,9 @@ class Database:
         self._make_folder = make_folder
         self._on_loss = on_loss
         self._connection: sqlite3.Connection | None = None
+        self._only_reads = False
         self._opened_before = False
-        self._scanned: dict[Path, _RowNumbers] = {}
+        self._scans: dict[Path, _Scan] = {}
         self._used_at = 0.0
 
     def exists(self) -> bool:
@@ -95,19 +107,20 @@ class Database:
         return self._connection is not None and threads.now() - self._used_at >= for_s
 
     @contextlib.contextmanager
-    def transaction(self) -> Iterator[sqlite3.Connection]:
-        """Turns SQLite's errors into `OSError`."""
+    def transaction(self, writes: bool = False) -> Iterator[sqlite3.Connection]:
+        """Turns SQLite's errors into `OSError`. With `EAGAIN`, the file has been set aside."""
         with self.lock:
             self._used_at = threads.now()
+            if writes and self._only_reads:
+                self.close()
             try:
-                with self._connection or self._connect() as connection:
+                with self._connection or self._open(writes) as connection:
                     yield connection
             except _ERRORS as error:
-                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-                if code == sqlite3.SQLITE_FULL:
+                if _code(error) == sqlite3.SQLITE_FULL:
                     raise OSError(errno.ENOSPC, str(error)) from None
                 self.close()
-                if code not in _PASSING:
+                if _code(error) not in _PASSING:
                     self._set_aside(error)
                     raise OSError(errno.EAGAIN, f"{self.path}: {error}") from None
                 raise OSError(errno.EIO, f"{self.path}: {error}") from None
@@ -119,31 +132,65 @@ class Database:
         return [*self._fs.glob(self.path.parent, "damaged-*.db")]
 
     def salvage(self, key: Key) -> Iterator[_Row]:
-        """What may be a key's row in the files that were set aside, which are mostly readable."""
-        for path in self._remains():
-            for search in (_by_index, functools.partial(self._by_scan, path)):
-                rows: list[_Row] = []
-                with (
-                    self.lock,
-                    contextlib.suppress(*_ERRORS),
-                    contextlib.closing(self._fs.connect(path)) as connection,
-                ):
-                    connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
-                    rows += search(connection, key)
-                yield from rows
+        """What may be a key's row in the files that were set aside, which are mostly readable.
 
-    def _by_scan(self, path: Path, connection: sqlite3.Connection, key: Key) -> Iterator[_Row]:
-        """The damage may lie in the index."""
-        if not self._scanned.get(path):
-            self._scanned[path] = _scan(connection)
-        for number in self._scanned[path].get((key.step, key.generation, key.partition), ()):
-            yield from connection.execute(f"{_SELECT_ROW} WHERE rowid = ?", (number,)).fetchall()
+        After the last, it raises `OSError` if the disk's errors may have hidden another.
+        """
+        doubt = None
+        for path in self._remains():
+            rows: list[_Row] = []
+            with contextlib.suppress(*_ERRORS), self._opened(path) as connection:
+                rows += _by_index(connection, key)
+            yield from rows
+            rows, scan = [], self._scan(path)  # The damage may lie in the index.
+            doubt = doubt or scan.error
+            for number in scan.rows.get((key.step, key.generation, key.partition), ()):
+                try:
+                    with self._opened(path) as connection:
+                        rows += connection.execute(f"{_SELECT_ROW} WHERE rowid = ?", (number,))
+                except _ERRORS as error:
+                    doubt = doubt or self._fault_of_disk(path, error)
+            yield from rows
+        if doubt:
+            raise doubt
+
+    @contextlib.contextmanager
+    def _opened(self, path: Path) -> Iterator[sqlite3.Connection]:
+        with self.lock, contextlib.closing(self._fs.connect_to_read(path)) as connection:
+            connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
+            yield connection
+
+    def _scan(self, path: Path) -> _Scan:
+        began = threads.now()
+        if path not in self._scans or began >= self._scans[path].until:
+            rows: _RowNumbers = {}
+            try:
+                with self._opened(path) as connection:
+                    _scan_into(rows, connection)
+                fault = None
+            except _ERRORS as error:
+                fault = self._fault_of_disk(path, error)
+            until = began + _SCAN_AGAIN_FACTOR * (threads.now() - began) if fault else math.inf
+            self._scans[path] = _Scan(rows, fault, until)
+        return self._scans[path]
+
+    def _fault_of_disk(self, path: Path, error: Exception) -> OSError | None:
+        """SQLite reports a read's `EIO` as damage, so only a plain read tells the two apart."""
+        if _code(error) in _PASSING:
+            return OSError(errno.EIO, f"{path}: {error}")
+        try:
+            with self._fs.open(path) as file:
+                while file.read(CHUNK_BYTES):
+                    pass
+        except OSError as fault:
+            return fault
+        return None
 
     def shrink(self) -> None:
         """Returns a mostly empty file's space. Commits wait while the rest is copied."""
         if not self.exists():
             return
-        with self.transaction() as connection:
+        with self.transaction(writes=True) as connection:
             names = ("page_size", "page_count", "freelist_count")
             size, pages, free = (connection.execute(f"PRAGMA {n}").fetchone()[0] for n in names)
             used_bytes, free_bytes = size * (pages - free), size * free
@@ -153,13 +200,31 @@ class Database:
     def uncache(self) -> None:
         with self.lock:
             self.close()  # Closing any other descriptor of the file would drop SQLite's lock.
+            self._scans.clear()
             uncache(self._fs, self.path)
 
     def close(self) -> None:
         with self.lock:
             if self._connection is not None:
                 self._connection.close()
-                self._connection = None
+                self._connection, self._only_reads = None, False
+
+    def _open(self, writes: bool) -> sqlite3.Connection:
+        """A disk that takes no new file, or no write at all, can still be read."""
+        try:
+            return self._connect()
+        except (OSError, *_ERRORS) as error:
+            if writes or not (isinstance(error, OSError) or _code(error) in _UNWRITABLE):
+                raise
+        self._connection, self._only_reads = self._fs.connect_to_read(self.path), True
+        if not (found := _format(self._connection)):  # Nothing was ever committed to it.
+            self._connection.close()
+            self._connection = sqlite3.connect(":memory:", check_same_thread=False)
+            self._connection.executescript("".join(_UPGRADES))
+        elif found != ARCHIVE_FORMAT:
+            self.close()
+            raise OSError(errno.EROFS, f"{self.path} cannot be brought to the latest format")
+        return self._connection
 
     def _connect(self) -> sqlite3.Connection:
         self._make_folder(self.path.parent)
@@ -191,6 +256,10 @@ class Database:
         self._on_loss()
 
 
+def _code(error: Exception) -> int:
+    return int(getattr(error, "sqlite_errorcode", 0)) & 0xFF
+
+
 def _format(connection: sqlite3.Connection) -> int:
     version: int = connection.execute("PRAGMA user_version").fetchone()[0]
     return version
@@ -201,19 +270,19 @@ def _by_index(connection: sqlite3.Connection, key: Key) -> Iterator[_Row]:
     yield from connection.execute(f"{_SELECT_ROW} {where}", row_id(key)).fetchall()
 
 
-def _scan(connection: sqlite3.Connection) -> _RowNumbers:
-    """Row by row, so as to get past a bad page."""
+def _scan_into(found: _RowNumbers, connection: sqlite3.Connection) -> None:
+    """Row by row, so as to get past a bad page. At its end it raises the first error."""
     partition = "partition" if _format(connection) > 1 else "0"
     query = f"SELECT rowid, step, generation, {partition} FROM results NOT INDEXED WHERE rowid >= ?"
-    found: _RowNumbers = {}
-    number, errors = 1, 0
+    number, errors, first = 1, 0, None
     while errors < _BAD_ROWS_MAX:
         try:
             if not (row := connection.execute(f"{query} LIMIT 1", (number,)).fetchone()):
                 break
-        except _ERRORS:
-            number, errors = number + 1, errors + 1
+        except _ERRORS as error:
+            number, errors, first = number + 1, errors + 1, first or error
         else:
             found.setdefault(row[1:], []).append(row[0])
             number, errors = max(row[0], number) + 1, 0
-    return found
+    if first:
+        raise first

@@ -56,6 +56,7 @@ class DataFolder:
                 self._fs.remove(self._check_path)
                 file.write_at(b"check", 0)
                 file.sync()
+                file.uncache()
                 file.read_at(1, 0)
         except OSError as error:
             if not is_full(error):
@@ -99,6 +100,10 @@ class DataFolder:
                 self._runs[name] = run
                 self._added.notify_all()
             return self._runs[name]
+
+    def has_heard_of(self, name: str) -> bool:
+        """If so, it may have copies of the run, even without its record."""
+        return name in self._runs
 
     def find(self, name: str, timeout_s: float) -> StoredRun | None:
         """For clients: a run whose record is on disk, or gets there in time."""

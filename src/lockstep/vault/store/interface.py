@@ -20,7 +20,7 @@ class Unreadable(Damaged):
     """The disk gave an error. That may pass, so the bytes stay until a good copy replaces them."""
 
     def __init__(self, key: Key, error: OSError) -> None:
-        super().__init__(f"{describe(key)}: {error.strerror}")
+        super().__init__(f"{describe(key)}: {error.strerror or error}")
 
 
 class Slot(Protocol):
@@ -51,7 +51,10 @@ class Store(ABC, Generic[S]):
 
     @abstractmethod
     def read(self, key: Key) -> AbstractContextManager[tuple[Manifest, Iterator[Chunk]]]:
-        """A bad copy raises `Damaged`, at the latest after its last chunk, and is dropped."""
+        """A bad copy raises `Damaged`, at the latest after its last chunk, and is dropped.
+
+        `Unreadable` and `OSError` mean that there may well be a good one.
+        """
 
     def unlisted(self, keys: list[Key]) -> list[Key]:
         """Those of `keys`, which it lacks, for which a read may be worth a try."""

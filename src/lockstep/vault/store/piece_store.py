@@ -86,8 +86,9 @@ class PieceStore(SegmentStore):
         make_folder: Callable[[Path], None],
         space: Space,
         latest: Callable[[], RunRecord | None],
+        node: str,
     ) -> None:
-        super().__init__(fs, folder, make_folder, space, latest)
+        super().__init__(fs, folder, make_folder, space, latest, node)
         self._naming = threads.lock()
         self._sharing = threads.lock()  # For these five.
         self._users: dict[Path, set[Key]] = {}  # The groups of segments that refer to each file.
@@ -201,10 +202,11 @@ class PieceStore(SegmentStore):
         return [path for path in unused if self._has_listed or path in self._good]
 
     def _adopt(self, segment: Segment) -> None:
-        for entry in segment.entries.values():
-            for path in self._paths(resolved(entry.manifest)).values():
-                self._users.setdefault(path, set()).add(group_of(entry.manifest.key))
-        super()._adopt(segment)
+        with self._sharing:
+            for entry in segment.entries.values():
+                for path in self._paths(resolved(entry.manifest)).values():
+                    self._users.setdefault(path, set()).add(group_of(entry.manifest.key))
+            super()._adopt(segment)
 
     def _group_bytes(self, group: Key) -> int:
         """With the state, since the headroom must do for a step that brings a new one."""

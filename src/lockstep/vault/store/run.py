@@ -4,7 +4,7 @@ import contextlib
 import errno
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,7 @@ from lockstep.errors import check_format
 from lockstep.file_system import FileSystem
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.bulk import Damaged, Manifest
-from lockstep.protocol.control import Lack
+from lockstep.protocol.control import Lack, Unread
 from lockstep.protocol.record import RECORD_FORMAT, Key, Kind, Phase, RunRecord
 from lockstep.protocol.vault import Cause, Done, Failed, Reply, Surveyed
 from lockstep.vault import rules
@@ -83,10 +83,10 @@ class StoredRun:
         self._keep_error: OSError | None = None
 
         self.pieces = PieceStore(
-            fs, folder / "pieces", self._make_folder, space, lambda: self.latest
+            fs, folder / "pieces", self._make_folder, space, lambda: self.latest, node
         )
         self.carried = SegmentStore(
-            fs, folder / "carried", self._make_folder, space, lambda: self.latest
+            fs, folder / "carried", self._make_folder, space, lambda: self.latest, node
         )
         self.archive = Archive(fs, folder / "results", self._make_folder, space, self.doubt)
         self.archives = {
@@ -95,12 +95,12 @@ class StoredRun:
             Kind.WRITTEN: Archive(fs, folder / "written", self._make_folder, space, self.doubt),
         }
         self.shares = {
-            kind: Share(node, kind, functools.partial(archive.listed, run, kind))
+            kind: Share(node, kind, functools.partial(archive.present, run, kind))
             for kind, archive in self.archives.items()
         }
         self._vouching = threads.lock()  # It never vouches for a copy that it is deleting.
         self.bundles = Bundles(fs, folder / "bundles", self._make_folder, space, self.tidy)
-        self.seals = Seals(fs, run, folder / "seals", self._make_folder, space)
+        self.seals = Seals(fs, run, folder / "seals", self._make_folder, space, self.kept)
         self.logs = Logs(fs, folder / "logs", self._make_folder)
         self.stores: dict[Kind, Store[Any]] = {
             Kind.PIECE: self.pieces,
@@ -164,6 +164,12 @@ class StoredRun:
             self.lack = Lack(kept.attempt, copies) if copies or replicas.is_moving(kept) else None
             return copies
 
+    def nbytes(self) -> int:
+        """About what its copies take here."""
+        with contextlib.suppress(OSError):
+            return self.pieces.step_bytes + sum(each.nbytes() for each in self.archives.values())
+        return 0
+
     def filled(self) -> tuple[int, int] | None:
         """For `Disk.filled`."""
         kept = self.kept
@@ -176,6 +182,11 @@ class StoredRun:
         kept = self.kept
         return kept is not None and any(each.is_catching_up(kept) for each in self.shares.values())
 
+    def is_handing_over(self) -> bool:
+        """For `Disk.handing_over`."""
+        kept = self.kept
+        return kept is not None and any(each.is_handing_over(kept) for each in self.shares.values())
+
     def has_left(self, record: RunRecord) -> bool:
         """Whether the homes that a record names have been replaced."""
         return self.latest is None or not rules.same_homes(self.latest, record)
@@ -186,9 +197,10 @@ class StoredRun:
             if not all(rules.is_home(each, self._node, key) for each in (self.kept, self.latest)):
                 return False
         try:
-            self.stores[key.kind].verify(key)
+            for _ in self.archives[key.kind].read_back(key):
+                pass
             # A large copy's file can be read before its name and its row are durable.
-            return key in self.archives[key.kind].listed(self.id, key.kind, key.step, key.step)
+            return self.archives[key.kind].has(key)
         except (Damaged, OSError):
             self.miss(key)
             return False
@@ -196,8 +208,11 @@ class StoredRun:
     def let_go(self, keys: list[Key], record: RunRecord) -> None:
         """Deletes copies for which both of their homes in `record` have vouched."""
         with self._vouching:
-            if not self.has_left(record):
-                self.archives[keys[0].kind].remove(keys)
+            try:
+                if not self.has_left(record):
+                    self.archives[keys[0].kind].remove(keys)
+            except OSError:
+                self.shares[keys[0].kind].overlook(record, keys)
 
     def miss(self, key: Key) -> None:
         """A read found no such copy."""
@@ -235,8 +250,9 @@ class StoredRun:
 
     def tidy(self) -> None:
         """Soon deletes what the kept record allows, and looks for what it demands."""
-        if not rules.is_deleted(self.kept) or self._fs.exists(self._folder):
-            self._tidying.nudge(None)
+        with contextlib.suppress(OSError):
+            if not rules.is_deleted(self.kept) or self._fs.exists(self._folder):
+                self._tidying.nudge(None)
 
     def look_after(self, short_of_space: bool) -> None:
         """For a timer."""
@@ -281,9 +297,11 @@ class StoredRun:
                 break
             with contextlib.suppress(Damaged):  # The shelf remembers.
                 self.stores[manifest.key.kind].verify(manifest.key)
-        results, damaged = self.archive.unpublished(self.kept) if self.kept else ([], False)
-        behind = self.kept is not None and self.archive.lacks_latest(self.kept)
-        seals = self.seals.beyond(self.kept)
+        kept = self.kept
+        results, damaged, unread = self.archive.unpublished(kept) if kept else ([], False, [])
+        behind = kept is not None and self.archive.lacks_latest(kept)
+        is_search = kept is not None and kept.generation > kept.attempt
+        seals, archived = self.seals.beyond(kept) if is_search else [], self._last_archived()
         with self.changed:
             if rules.is_fenced(self.latest, generation):
                 respond(FENCED)
@@ -293,7 +311,16 @@ class StoredRun:
                 copies = [manifest.copy for manifest in self._manifests()]
                 damaged |= self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 unreadable = bool(self.pieces.unreadable or self.carried.unreadable)
-                respond(Surveyed(copies, damaged, results, unreadable, behind, seals))
+                shelves = (self.pieces, self.carried) if damaged or unreadable else ()
+                groups = (*unread, *(key for each in shelves for key in each.unread(self.kept)))
+                more = seals, Unread.of(groups if is_search else ()), archived
+                respond(Surveyed(copies, damaged, results, unreadable, behind, *more))
+
+    def _last_archived(self) -> int:
+        """For `Inventory.last_archived`."""
+        if (kept := self.kept) is None or not kept.remnants:
+            return -1
+        return max(archive.last_step(kept, kind) for kind, archive in self.archives.items())
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):
@@ -350,22 +377,32 @@ class StoredRun:
             return again[:1] if self.committing else []
         starved = self.space.starved()
         spares_max = 0 if kept.phase.stopped or self.id in starved else 1 if starved else None
-        try:
+        done = []
+        with self._trying():
             # A checkpoint gives way when the disk is short.
             needs = structs.replace(kept, holds={}) if starved else kept
             done = [shelf.prune(needs, spares_max) for shelf in (self.pieces, self.carried)]
-            if kept.attempt != self._attempt_tidied:
-                self._attempt_tidied = kept.attempt
+        if kept.attempt != self._attempt_tidied:
+            with self._trying():
+                for kind, archive in self.archives.items():
+                    archive.remove_void(kept, kind)
                 self.drop_old_bundles()
-            if self.is_keeper and kept.phase is not Phase.UPLOADING:
+                self._attempt_tidied = kept.attempt
+        if self.is_keeper and kept.phase is not Phase.UPLOADING:
+            with self._trying():
                 self.archive.advance(kept)
-            self._mend(self)
-            if kept.phase.stopped:
-                self.rest(0)
+        self._mend(self)
+        if kept.phase.stopped:
+            self.rest(0)
+        return [] if all(done) else again[:1]
+
+    @contextlib.contextmanager
+    def _trying(self) -> Iterator[None]:
+        """One chore's error holds up no other, least of all the repair."""
+        try:
+            yield
         except OSError as error:
             log.warning("could not tidy run %s: %s", self.id, error)
-            return []
-        return [] if all(done) else again[:1]
 
 
 def _chores(record: RunRecord | None) -> object:

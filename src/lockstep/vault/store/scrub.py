@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
 from lockstep.protocol.record import Phase
 from lockstep.vault import rules
+from lockstep.vault.store.interface import Unreadable
 from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
@@ -38,41 +39,59 @@ class Scrubber:
 
     def _pass(self) -> None:
         """In random order, so that a node that often restarts neglects nothing."""
-        runs, unpaid = self._runs(), 0
+        runs, unpaid, is_whole = self._runs(), 0, True
         for run in threads.random().sample(runs, len(runs)):
-            try:
-                for nbytes in _read_back(run):
-                    unpaid += max(nbytes, _READ_BYTES_MIN)
-                    if unpaid >= CHUNK_BYTES:
-                        threads.sleep(unpaid / BYTES_PER_S)
-                        unpaid = 0
-            except OSError as error:
-                log.warning("could not check run %s: %s", run.id, error)
-        self._known_bad, self._due_at = self._space.bad_copies, _soon(EVERY_S)
+            errors = list[Exception]()
+            for nbytes in _read_back(run, errors):
+                unpaid += max(nbytes, _READ_BYTES_MIN)
+                if unpaid >= CHUNK_BYTES:
+                    threads.sleep(unpaid / BYTES_PER_S)
+                    unpaid = 0
+            if errors:
+                log.warning("could not check all of run %s: %s", run.id, errors[0])
+                is_whole = False
+        self._known_bad = self._space.bad_copies
+        self._due_at = _soon(EVERY_S if is_whole else FIRST_AFTER_S)
 
 
 def _soon(within_s: float) -> float:
     return threads.now() + within_s * threads.random().uniform(0.5, 1)
 
 
-def _read_back(run: StoredRun) -> Iterator[int]:
-    """Yields the size of each read."""
+@contextlib.contextmanager
+def _noting(errors: list[Exception]) -> Iterator[None]:
+    """What cannot be read now is left for the next pass, and keeps nothing else from this one."""
+    try:
+        yield
+    except (Unreadable, OSError) as error:
+        errors[:] = errors or [error]
+    except Damaged:
+        pass
+
+
+def _read_back(run: StoredRun, errors: list[Exception]) -> Iterator[int]:
+    """Yields the size of each read, and notes the disk's first error."""
     kept = run.kept
     if kept is None or rules.is_deleted(kept) or kept.phase is Phase.UPLOADING:
         return
-    run.drop_old_bundles()
-    if run.lies_still(kept):
-        yield from run.pieces.read_back(kept)
-        yield from run.carried.read_back(kept)
+    with contextlib.suppress(OSError):
+        run.drop_old_bundles()
+    for shelf in (run.pieces, run.carried) if run.lies_still(kept) else ():
+        with _noting(errors):
+            yield from shelf.read_back(kept)
     if run.is_keeper:
         with contextlib.suppress(Damaged, OSError):
             yield from run.bundles.read_back(kept.spec.bundle)
     for kind, archive in run.archives.items():
-        archive.uncache()
+        with _noting(errors):
+            archive.uncache()
         stretches = range(kept.first_result, kept.published + 1, _STRETCH_STEPS)
         for first in threads.random().sample(stretches, len(stretches)):
-            for key in archive.listed(run.id, kind, first, first + _STRETCH_STEPS - 1):
-                yield from archive.read_back(key)
+            with _noting(errors):
+                for key in archive.listed(run.id, kind, first, first + _STRETCH_STEPS - 1):
+                    with _noting(errors):
+                        yield from archive.read_back(key)
     if run.is_keeper and run.kept:
-        run.archive.doubt(run.kept)
+        with _noting(errors):
+            run.archive.doubt(run.kept)
     run.doubt()  # A row that has vanished is not listed, and so was not read.

@@ -1,6 +1,5 @@
 """The receipts of results that may be published before this disk has a record that says so."""
 
-import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,7 +10,7 @@ from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import BatchPool
-from lockstep.vault.util.files import Register
+from lockstep.vault.util.files import Register, is_failing
 
 _Sealing = tuple[RunRecord | None, Kept, Callable[[Reply], None]]
 
@@ -26,7 +25,10 @@ class Seals:
         folder: Path,
         make_folder: Callable[[Path], None],
         space: Space,
+        opened: RunRecord | None,
     ) -> None:
+        """`opened` is the record that the disk had when this process began."""
+        self._opened = opened
         self._run = run
         self._folder = folder
         self._make_folder = make_folder
@@ -40,22 +42,33 @@ class Seals:
     def add(self, kept: RunRecord | None, seal: Kept, respond: Callable[[Reply], None]) -> None:
         self._adding.put((kept, seal, respond))
 
-    def beyond(self, kept: RunRecord | None) -> list[Kept]:
-        """Those that a record on this disk has not made needless."""
+    def beyond(self, kept: RunRecord | None, is_sealing: bool = False) -> list[Kept]:
+        """Those that a record on this disk has not made needless. `OSError` if it cannot tell."""
+        published, attempt = (kept.published, kept.attempt) if kept else (-1, 0)
+        # An earlier process's seals are needless once a later attempt has begun.
+        are_past = is_sealing or (self._opened is not None and attempt > self._opened.generation)
         with self._reading:
             if self._seals is None:
-                self._seals = []
-                with contextlib.suppress(OSError):  # After a restart, a lack proves nothing.
-                    self._seals = self._register.load() or []
-            published, attempt = (kept.published, kept.attempt) if kept else (-1, 0)
+                self._seals = self._load(are_past)
             return [
                 s for s in self._seals if s.receipt.step > published and s.generation >= attempt
             ]
 
+    def _load(self, are_past: bool) -> list[Kept]:
+        try:
+            return self._register.load(only_latest=True) or []
+        except OSError as error:
+            if not (are_past and is_failing(error)):
+                raise
+        self._register.erase()
+        self._make_folder(self._folder)
+        self._register.save([], twice=True)  # Or a power cut could bring an old file back.
+        return []
+
     def _add_all(self, batch: list[_Sealing]) -> None:
-        seals = self.beyond(batch[-1][0]) + [seal for _, seal, _ in batch]
         reply: Reply = Done()
         try:
+            seals = self.beyond(batch[-1][0], is_sealing=True) + [seal for _, seal, _ in batch]
             self._space.insist(self._run, lambda: self._save(seals))
         except OSError as error:
             reply = Failed(Cause.DAMAGED, str(error))

@@ -98,6 +98,7 @@ class Segment:
         self.entries: dict[int, Entry] = {}  # By partition.
         self.damaged: set[int] = set()
         self.unread: dict[int, Entry] = {}  # Those of `damaged` for which the disk gave an error.
+        self.error: OSError | None = None  # For which `recover` could not tell what it holds.
         self.appendable = False
         self.failed = 0  # The error number of an fsync. Later ones would prove nothing.
         self.pins = 0
@@ -116,7 +117,7 @@ class Segment:
     def pin(self) -> None:
         with self._lock:
             if not self.pins:
-                self._file = self._fs.open(self.path, os.O_RDWR)
+                self._file = self._open()
             self.pins += 1
 
     def unpin(self) -> None:
@@ -244,9 +245,18 @@ class Segment:
                 self._read_entries()
                 self.sync()
                 self.seal()
-        except OSError:
+        except OSError as error:
+            self.error = error
             self.entries.clear()
             self.damaged.add(UNKNOWN)
+
+    def _open(self) -> File:
+        try:
+            return self._fs.open(self.path, os.O_RDWR)
+        except OSError as error:
+            if error.errno != errno.EROFS:
+                raise
+        return self._fs.open(self.path)
 
     def _has_rotted(self, data: bytes, offset: int) -> bool:
         try:

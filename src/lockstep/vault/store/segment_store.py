@@ -50,7 +50,9 @@ class SegmentStore(Store[SegmentSlot]):
         make_folder: Callable[[Path], None],
         space: Space,
         latest: Callable[[], RunRecord | None],
+        node: str,
     ) -> None:
+        self._node = node
         self.step_bytes = 0  # The most that one step has asked for. The next may be as large.
         self._fs = fs
         self._folder = folder
@@ -65,6 +67,7 @@ class SegmentStore(Store[SegmentSlot]):
         self._numbers = itertools.count(1)
         self._serial = 0
         self.unreadable: list[Path] = []  # Kept, so that a restart finds the damage again.
+        self._unopened: list[Segment] = []  # The disk gave errors, so they may hold good copies.
         self._suspect_through: int | None = None  # The last step that they can have held.
 
     def reserve(self, manifest: Manifest, urgency: Urgency) -> SegmentSlot:
@@ -133,6 +136,8 @@ class SegmentStore(Store[SegmentSlot]):
                     segment.damaged.add(key.partition)
                     if isinstance(error, Unreadable):
                         segment.unread[key.partition] = entry
+                if not isinstance(error, Unreadable):
+                    segment.unread.pop(key.partition, None)
             raise
         finally:
             segment.unpin()
@@ -159,11 +164,18 @@ class SegmentStore(Store[SegmentSlot]):
 
     def try_again(self) -> None:
         """Lists the copies again that the disk could not read, for a caller that checks them."""
+        self._open_again()
         with self._lock:
             for segment in itertools.chain.from_iterable(self._groups.values()):
                 segment.entries |= segment.unread
                 segment.damaged -= segment.unread.keys()
                 segment.unread = {}
+
+    def unread(self, kept: RunRecord | None) -> list[Key | None]:
+        """The groups of needed copies for which the disk gave errors. None may be any."""
+        with self._lock:
+            groups = [each.head.key for each in self._needed(kept) if each.unread or each.error]
+        return groups + [None for each in self._unopened if each.head.key is None]
 
     def is_damaged(self, kept: RunRecord | None) -> bool:
         """Whether a copy that is needed was found bad."""
@@ -182,6 +194,7 @@ class SegmentStore(Store[SegmentSlot]):
 
     def read_back(self, kept: RunRecord) -> Iterator[int]:
         """Checks every copy that is needed, and yields the size of each read."""
+        self._open_again()
         manifests = self.manifests(kept)
         with self._arranging:  # So that none becomes a spare meanwhile.
             with self._lock:
@@ -201,10 +214,11 @@ class SegmentStore(Store[SegmentSlot]):
         self._recover()
         with self._arranging:
             with self._lock:
-                obsolete = [key for key in self._groups if rules.may_delete(kept, key)]
+                obsolete = [key for key in self._groups if not kept.is_needed_on(self._node, key)]
                 obsolete = [key for key in obsolete if not kept.is_held(key)]
                 free = [key for key in obsolete if not any(s.pins for s in self._groups[key])]
                 retired = [segment for key in free for segment in self._groups.pop(key)]
+            self._unopened = [each for each in self._unopened if each not in retired]
             for segment in retired:
                 self._retire(segment)
             while spares_max is not None and len(self._spares) > spares_max:
@@ -216,6 +230,7 @@ class SegmentStore(Store[SegmentSlot]):
         """For a deleted run, whose files go with its folder."""
         with self._lock:
             self._groups.clear()
+            self._unopened = []
 
     def _make_room(self, segment: Segment, group: Key, nbytes: int, urgency: Urgency) -> None:
         end = segment.end + nbytes
@@ -240,14 +255,23 @@ class SegmentStore(Store[SegmentSlot]):
 
     def _needed(self, kept: RunRecord | None) -> Iterator[Segment]:
         for key, group in self._groups.items():
-            if not rules.may_delete(kept, key):
+            if kept is None or kept.is_needed_on(self._node, key):
                 yield from group
 
     def _pin_entry(self, key: Key) -> tuple[Segment, Entry]:
-        with self._lock:
-            for segment in self._groups.get(group_of(key), ()):
-                if (entry := segment.entries.get(key.partition)) and self._pin(segment):
-                    return segment, entry
+        """Also one that could not be read before, since the error may have passed."""
+        for is_last_try in (False, True):
+            with self._lock:
+                for segment in self._groups.get(group_of(key), ()):
+                    entry = segment.entries.get(key.partition) or segment.unread.get(key.partition)
+                    if entry and self._pin(segment):
+                        return segment, entry
+            errors = (s.error for s in self._unopened if s.head.key in (None, group_of(key)))
+            if (error := next(errors, None)) is None:
+                break
+            if is_last_try:
+                raise Unreadable(key, error)
+            self._open_again()
         raise Missing(key)
 
     def _pin(self, segment: Segment) -> bool:
@@ -256,6 +280,7 @@ class SegmentStore(Store[SegmentSlot]):
         except FileNotFoundError:
             segment.damaged.update(segment.entries)
             segment.entries.clear()
+            segment.unread.clear()
             segment.appendable = False
             return False
         return True
@@ -329,6 +354,7 @@ class SegmentStore(Store[SegmentSlot]):
             # The record on this disk may trail the one under which the file was written.
             self._suspect_through = kept.published + 2 * (LAG_STEPS_MAX + 1)
         while self.unreadable and kept.released > self._suspect_through:
+            self._unopened = [each for each in self._unopened if each.head.key]
             self._fs.remove(self.unreadable.pop())
 
     def _recover(self) -> None:
@@ -339,18 +365,41 @@ class SegmentStore(Store[SegmentSlot]):
                 return
             remove_drafts(self._fs, self._folder)
             paths = self._fs.glob(self._folder, "*.segment")
-            segments = [Segment(self._fs, path) for path in paths]
-            for segment in segments:
-                segment.pin()
-                try:
-                    segment.recover()
-                finally:
-                    segment.unpin()
+            segments = [*map(self._read_segment, paths)]
             if segments:
                 self._fs.sync(self._folder)
             for segment in sorted(segments, key=lambda each: each.head.serial):
                 self._adopt(segment)
+            self._unopened = [each for each in segments if each.error]
             self._recovered = True
+
+    def _read_segment(self, path: Path) -> Segment:
+        segment = Segment(self._fs, path)
+        segment.pin()
+        try:
+            segment.recover()
+        finally:
+            segment.unpin()
+        return segment
+
+    def _open_again(self) -> None:
+        if not self._unopened:
+            return
+        with self._arranging:
+            for old in self._unopened:
+                if (segment := self._read_segment(old.path)).error:
+                    continue
+                with self._lock:  # Copies that have come since are the later ones.
+                    group = self._groups.get(segment.head.key, []) if segment.head.key else []
+                    for partition in [at for each in group for at in each.entries]:
+                        segment.entries.pop(partition, None)
+                self._adopt(segment)
+                with self._lock:
+                    if old.head.key:
+                        self._groups[old.head.key].remove(old)
+                    else:
+                        self.unreadable.remove(old.path)
+                self._unopened = [each for each in self._unopened if each is not old]
 
     def _adopt(self, segment: Segment) -> None:
         self._serial = max(self._serial, segment.head.serial)

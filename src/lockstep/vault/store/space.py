@@ -56,6 +56,11 @@ class Space:
         if self.free_bytes() - self._promised - nbytes < headroom:
             raise OSError(errno.ENOSPC, "the disk is full")
 
+    def due_to_others(self, run: str, urgency: Urgency) -> int:
+        """What the other runs need for their next steps, beyond the headroom of `urgency`."""
+        claims = sum(nbytes for each, nbytes in self.claims.copy().items() if each != run)
+        return claims + self._floor * (urgency is Urgency.ESSENTIAL)
+
     @contextlib.contextmanager
     def taking(self, nbytes: int, urgency: Urgency) -> Iterator[None]:
         """Allocate inside this, so that nobody else counts on the same bytes."""
@@ -97,11 +102,11 @@ class Space:
         return is_short
 
     def lay_ballast(self) -> None:
-        if self.full or self._fs.exists(self._ballast):
-            return
-        with (
-            contextlib.suppress(OSError),
-            self.taking(_BALLAST_BYTES, Urgency.OLDEST),
-            self._fs.open(self._ballast, REPLACE) as file,
-        ):
-            file.allocate(0, _BALLAST_BYTES)
+        with contextlib.suppress(OSError):
+            if self.full or self._fs.exists(self._ballast):
+                return
+            with (
+                self.taking(_BALLAST_BYTES, Urgency.OLDEST),
+                self._fs.open(self._ballast, REPLACE) as file,
+            ):
+                file.allocate(0, _BALLAST_BYTES)

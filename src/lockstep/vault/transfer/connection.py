@@ -13,6 +13,7 @@ from lockstep.protocol.result import RESULT_BYTES_MAX
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.disk import DataFolder
+from lockstep.vault.store.interface import Unreadable
 from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.write_batch import Announce, WriteBatch
 from lockstep.vault.transfer import dedup
@@ -30,7 +31,9 @@ _UPLOAD_WAIT_S = 10.0
 
 
 class _Lacks(Exception):
-    """Completes the sentence "node N ..."."""
+    def __init__(self, reason: str, is_unsure: bool = False) -> None:
+        """`reason` completes the sentence "node N ..."."""
+        self.reply = Lacking(reason, is_unsure)
 
 
 class Connection:
@@ -81,14 +84,14 @@ class Connection:
                 case bulk.ReadLog():
                     self._give_log(request)
         except _Lacks as lack:
-            self.wire.write(frame(Lacking(str(lack))))
+            self.wire.write(frame(lack.reply))
         finally:
             self._relay.close()
         self.wire.flush()
 
     def _find(self, name: str, wait_s: float = _READ_WAIT_S) -> StoredRun:
         if (run := self._disk.find(name, wait_s)) is None:
-            raise _Lacks(f"does not know the run {name[:80]!r}")
+            raise _Lacks(f"does not know the run {name[:80]!r}", self._disk.has_heard_of(name))
         _kept(run)
         return run
 
@@ -178,7 +181,7 @@ class Connection:
                     try:
                         self._give(self._find(name, _READ_WAIT_S / len(keys)), key, with_bytes)
                     except _Lacks as lack:
-                        self.wire.write(frame(Lacking(str(lack))))
+                        self.wire.write(frame(lack.reply))
 
     def _give_result(self, run: StoredRun, step: int) -> None:
         if (key := rules.result_key(_kept(run), step)) is None:
@@ -217,11 +220,14 @@ class Connection:
                 self.wire.write(frame(bulk.Found(manifest)))
                 for chunk in chunks:
                     self.wire.write(chunk)
-        except Damaged:
-            run.miss(key)
+        except (Damaged, OSError) as error:
+            if isinstance(error, Damaged):
+                run.miss(key)
             if has_begun:
                 self.wire.abort()
-                raise ConnectionAbortedError(f"{describe(key)} is damaged") from None
+                raise ConnectionAbortedError(f"{describe(key)} was cut off: {error}") from None
+            if isinstance(error, Unreadable | OSError):
+                raise _Lacks(f"cannot read its disk: {error}", is_unsure=True) from None
             raise _Lacks(f"has no good copy of {describe(key)}") from None
 
     def _follow(self, run: StoredRun, step: int) -> None:
@@ -244,8 +250,11 @@ class Connection:
     def _give_bundle(self, run: StoredRun, digest: bytes, patient: bool) -> None:
         while patient and run.bundles.is_coming(digest, bulk.ALIVE_EVERY_S):
             self.wire.send(bulk.Alive(_kept(run).published, _kept(run).phase))
-        if len(digest) != 16 or not run.bundles.has(digest):
-            raise _Lacks(f"lacks the program of run {run.id}")
+        try:
+            if len(digest) != 16 or not (run.bundles.has(digest) or run.bundles.is_sound(digest)):
+                raise _Lacks(f"lacks the program of run {run.id}")
+        except OSError as error:
+            raise _Lacks(f"cannot read its disk: {error}", is_unsure=True) from None
         with run.bundles.read(digest) as (nbytes, chunks):
             self.wire.write(frame(bulk.Bundle(nbytes)))
             try:

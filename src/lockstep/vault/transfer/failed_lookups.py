@@ -23,18 +23,24 @@ class Searches:
         self._last: dict[str, Search] = {}
 
     def note(
-        self, kept: RunRecord, failed: Iterable[str], stored: bool, in_vain: bool = True
+        self,
+        kept: RunRecord,
+        failed: Iterable[str],
+        unsure: Iterable[str],
+        stored: bool,
+        in_vain: bool = True,
     ) -> None:
         """After a pass over all that `kept` makes due. `stored`: all that came is on the disk."""
         if not stored:
             self.forget(kept.id)
             return
-        search = Search(self.serial_of(kept), kept.published, tuple(sorted(failed)), in_vain)
+        search = Search(self.serial_of(kept), kept.published, (*failed,), in_vain, (*unsure,))
         last, self._last[kept.id] = self._last.get(kept.id), search
         if last is not None and last.serial == search.serial:
-            either = tuple(sorted({*last.failed, *search.failed}))
+            failed = tuple(sorted({*last.failed, *search.failed}))
+            unsure = tuple(sorted({*last.unsure, *search.unsure}))
             through = min(last.through, search.through)
-            self.repeated[kept.id] = Search(last.serial, through, either, in_vain)
+            self.repeated[kept.id] = Search(last.serial, through, failed, in_vain, unsure)
 
     def forget(self, run: str) -> None:
         self.repeated.pop(run, None)

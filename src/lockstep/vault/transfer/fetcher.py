@@ -86,7 +86,7 @@ class Fetcher:
                         get = functools.partial(client.open_bundle, run.id, digest, patient)
                         run.bundles.fetch(digest, get)
                 except (Unavailable, Damaged):
-                    pass
+                    failed.update([member.name] * client.is_unsure)
                 except (OSError, LockstepError) as error:
                     failed.add(member.name)
                     if isinstance(error, OSError) and is_full(error):
@@ -116,10 +116,10 @@ def get_copies(
     sources: Iterable[Member],
     links: Links,
     announce: Announce | None,
-) -> bool:
+) -> set[Verdict]:
     """Stores those of `keys`, all of one kind, that one of the `sources` has.
 
-    Returns False if one of them came and could not be stored.
+    Returns why any that came could not be stored.
     """
     lacking, verdicts = dict.fromkeys(keys), dict[Key, Verdict]()
 
@@ -145,7 +145,7 @@ def get_copies(
         if not lacking:
             break
         links.ask(member, lambda client: store(client.open_copies(list(lacking))))
-    return all(verdict is Verdict.STORED for verdict in verdicts.values())
+    return {*verdicts.values()} - {Verdict.STORED}
 
 
 def _salvaged(run: StoredRun, keys: list[Key]) -> Iterator[Found]:

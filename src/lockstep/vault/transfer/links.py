@@ -75,6 +75,7 @@ class Links:
 
     def __init__(self, dialer: Dialer, timeout_s: float) -> None:
         self.failed: dict[Member, Exception] = {}
+        self.unsure: set[str] = set()  # They answered, but could not read their disks.
         self._dialer = dialer
         self.timeout_s = timeout_s
         self._open: dict[Member, VaultClient] = {}  # The last one used comes last.
@@ -105,6 +106,8 @@ class Links:
                 return None
             closing.pop_all()
         self._open[member] = client
+        if client.is_unsure:
+            self.unsure.add(member.name)
         if len(self._open) > _OPEN_MAX:
             self._open.pop(next(iter(self._open))).close()
         return answer

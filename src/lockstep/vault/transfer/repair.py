@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes, replicas
+from lockstep.protocol.bulk import Verdict
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.write_batch import Announce
@@ -44,6 +45,8 @@ class Repair(ABC):
     def __init__(self, dialer: Dialer, node: str, searches: Searches) -> None:
         self.searches = searches
         self.missing: dict[str, int] = {}  # By run: the first result that the last pass left out.
+        self.without_room: set[StoredRun] = set()  # The last pass could not store all that came.
+        self._refused: set[StoredRun] = set()  # The same for the pass that is under way.
         self._announce: Announce | None = None
         self._dialer = dialer
         self._node = node
@@ -57,7 +60,7 @@ class Repair(ABC):
             if kept is None or (work and work.due_at == math.inf):
                 return
             serial = self.searches.serial_of(kept)
-            if not self._is_due(run, kept):
+            if not self._may_be_due(run, kept):
                 self._end(run)
                 return
             if work is None or work.serial != serial:
@@ -72,8 +75,7 @@ class Repair(ABC):
         with self._lock:
             due = [run for run, work in self._works.items() if threads.now() >= work.due_at]
         for run in due:
-            with contextlib.suppress(OSError):
-                self.tend(run)
+            self.tend(run)
         return bool(self._works)
 
     @abstractmethod
@@ -82,6 +84,11 @@ class Repair(ABC):
     @abstractmethod
     def _pass(self, run: StoredRun, kept: RunRecord, links: Links) -> bool:
         """Tries everything once, so a lost copy holds up no other. True if no more is to do."""
+
+    def _may_be_due(self, run: StoredRun, kept: RunRecord) -> bool:
+        with contextlib.suppress(OSError):
+            return self._is_due(run, kept)
+        return True
 
     def _work(self, run: StoredRun, kept: RunRecord, work: _Work) -> None:
         (timeout_s, pause_s), done = next(work.rounds), False
@@ -92,6 +99,8 @@ class Repair(ABC):
             log.warning("could not restore the copies of run %s: %s", run.id, error)
         with self._lock:
             work.due_at = threads.now() + pause_s
+            self.without_room = self.without_room - {run} | self._refused & {run}
+            self._refused.discard(run)
             if done:
                 self._end(run)
         if done:
@@ -99,6 +108,7 @@ class Repair(ABC):
 
     def _end(self, run: StoredRun) -> None:
         self._works.pop(run, None)
+        self.without_room = self.without_room - {run}
         self.missing.pop(run.id, None)
         self.searches.forget(run.id)
 
@@ -111,20 +121,29 @@ class Repair(ABC):
         links: Links,
     ) -> bool:
         """False if a copy came and could not be stored."""
-        stored = True
+        refusals = set[Verdict]()
         for names, group in _grouped(keys, functools.partial(sources, record)):
             members = self._members(record, names)
-            stored &= get_copies(run, record.generation, group, members, links, self._announce)
-        return stored
+            refusals |= get_copies(run, record.generation, group, members, links, self._announce)
+        if Verdict.FULL in refusals:
+            with self._lock:
+                self._refused.add(run)
+        return not refusals
 
     def _members(self, record: RunRecord, names: Iterable[str]) -> list[Member]:
         member = record.plan.member
         return [member[name] for name in names if name in member and name != self._node]
 
     def _searched(
-        self, kept: RunRecord, links: Links, stored: bool, unasked: Iterable[str] = ()
+        self,
+        kept: RunRecord,
+        links: Links,
+        stored: bool,
+        unasked: Iterable[str] = (),
+        in_vain: bool = True,
     ) -> None:
-        self.searches.note(kept, {*unasked, *(member.name for member in links.failed)}, stored)
+        failed = {*unasked, *(member.name for member in links.failed)}
+        self.searches.note(kept, failed, links.unsure, stored, in_vain)
 
 
 class HolderRepair(Repair):
@@ -198,16 +217,18 @@ class HomeRepair(Repair):
         stored = True
         for share in run.shares.values():
             for lacking, surplus, obsolete in share.review(kept):
-                run.archives[share.kind].remove(obsolete)
+                with contextlib.suppress(OSError):
+                    run.archives[share.kind].remove(obsolete)
                 stored &= self._fetch(run, run.latest or kept, lacking, homes.sources, links)
                 for pair, keys in _grouped(surplus, functools.partial(homes.homes_of, kept)):
                     _let_go(run, kept, keys, [kept.plan.member[name] for name in pair], links)
                 if run.has_left(kept):
-                    return True
+                    return run.kept is not kept  # Or else the disk has yet to take that record.
             if not share.is_due(kept):
-                run.archives[share.kind].shrink()
+                with contextlib.suppress(OSError):
+                    run.archives[share.kind].shrink()
         in_vain = any(share.filled(kept) < kept.published for share in run.shares.values())
-        self.searches.note(kept, (member.name for member in links.failed), stored, in_vain)
+        self._searched(kept, links, stored, in_vain=in_vain)
         if kept.phase.stopped:
             run.rest(0)
         threads.sleep(_REST_S)

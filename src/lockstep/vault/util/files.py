@@ -73,8 +73,8 @@ class Register(Generic[T]):
         self._synced: dict[Path, bytes] = {}  # After a failure, the cache may hide the disk.
         self._unreadable: set[Path] = set()
 
-    def load(self) -> T | None:
-        """A file that the disk cannot read counts as damaged, if the other one can be read."""
+    def load(self, only_latest: bool = False) -> T | None:
+        """A file that the disk cannot read counts as damaged, if the other's value will do."""
         found, errors = list[tuple[int, bytes]](), dict[Path, OSError]()
         for path in self._paths:
             try:
@@ -83,7 +83,7 @@ class Register(Generic[T]):
                 if not is_failing(error):
                     raise
                 errors[path] = error
-        if errors and not found:
+        if errors and (only_latest or not found):
             raise errors.popitem()[1]
         if not found:
             return None

@@ -85,6 +85,7 @@ class Membership:
         self.lapses = 0  # Counts overdue reports. Each may have been a cut too brief to evict for.
         self.late_s = 0.0  # Of the median node.
         self.places: dict[str, Place] = {}  # Of every node that is not forgotten.
+        self.without_room: set[str] = set()  # Their last reports name runs whose copies wait.
         self._racks: tuple[object, Racks] | None = None
         self._expected = 0  # The most nodes that any record names.
         self._required = (0, 0)  # The nodes and the memory that some run cannot do without.
@@ -269,6 +270,9 @@ class Membership:
                 node.lapse = self.lapses = self.lapses + 1
         node.reported_at = now
         self.heard(node, now)
+        self.without_room.discard(node.member.name)
+        if report.disk.without_room:
+            self.without_room.add(node.member.name)
         node.roomy_at = max(node.roomy_at, node.greeted_at) if report.disk.full else now
         was_full, node.stays_full = node.stays_full, now - node.roomy_at > _FULL_PATIENCE_S
         self._stale |= node.stays_full and not was_full and node.member.name in self.draining

@@ -18,9 +18,11 @@ from lockstep.controller.core.placement.replicas import (
     choose_partners,
 )
 from lockstep.controller.core.placement.returns import Returns
+from lockstep.controller.core.placement.room import Room
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.layout import Layout, pack_indices
+from lockstep.protocol.racks import Racks
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Kind, Phase, Restore, RunRecord
 
 _STEPS_BEFORE_MOVES = 2
@@ -38,6 +40,7 @@ class Planner:
         self.costs = Costs(partitions)
         self.granted: Callable[[str], int | None] = lambda node: None  # The run's cores there.
         self.returns = Returns(membership)
+        self.room = Room(membership)
         self.load_s = 0.0  # What the quickest node took to load the program, if this leader saw it.
         self._membership = membership
         self._balancer: balance.Balancer | None = None
@@ -92,7 +95,7 @@ class Planner:
     def with_keepers(
         self, record: RunRecord, preferred: Sequence[str] = (), refusing: Collection[str] = ()
     ) -> RunRecord:
-        racks, holding = self._membership.racks(), (*record.keepers, *record.archives)
+        racks, holding = self._racks(record), (*record.keepers, *record.archives)
         if refusing and racks.machines(others := {*racks.stores}.difference(refusing)) > 1:
             racks = self._membership.racks_of(sorted(others))
         keepers = choose_keepers(holding, racks, preferred) or record.keepers
@@ -108,12 +111,12 @@ class Planner:
     def must_replace_keepers(self, record: RunRecord) -> bool:
         """Whether one is away or draining, or both are in one rack."""
         keepers, membership = record.keepers, self._membership
-        fit = len(keepers) == 2 and membership.racks().may_pair(*keepers)
+        fit = len(keepers) == 2 and self._racks(record).may_pair(*keepers)
         return not (fit and membership.unwilling.isdisjoint(keepers))
 
     def must_replace_holders(self, record: RunRecord) -> bool:
         """For a stopped run: whether another layout would better outlast the loss of a rack."""
-        layout, racks = record.plan.layouts[-1], self._membership.racks()
+        layout, racks = record.plan.layouts[-1], self._racks(record)
         pairs = (pair for each in record.plan.layouts for pair in each.partner_of.items())
         if not all(itertools.starmap(racks.may_pair, pairs)):
             return True
@@ -124,12 +127,12 @@ class Planner:
         """Follows the membership and the latest layout."""
         if not home_pairs.are_needed(record):
             return record
-        plan = record.plan
-        if self._housed != (self._membership.changes, plan.layouts[-1], plan.homes.pairs):
-            homes = home_pairs.arrange(record, self._membership.racks())
+        plan, state = record.plan, (self._membership.changes, self.room.refusing)
+        if self._housed != (state, plan.layouts[-1], plan.homes.pairs):
+            homes = home_pairs.arrange(record, self._membership.racks(), self.room)
             if homes is not plan.homes:
                 return self.amend(record, homes=homes)
-            self._housed = (self._membership.changes, plan.layouts[-1], homes.pairs)
+            self._housed = (state, plan.layouts[-1], homes.pairs)
         return record
 
     def afresh(
@@ -141,6 +144,7 @@ class Planner:
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep what they were computing."""
         self.costs.on_recovery()
+        record = home_pairs.with_losses(record, self._membership)
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
         reach = max((each.step for each in restores), default=-1)
         old = record.plan.placement(reach + 1) if record.plan.layouts else None
@@ -163,9 +167,9 @@ class Planner:
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
-        stores, count = self._membership.stores(), record.spec.partitions
+        stores, count = self._racks(record).stores, record.spec.partitions
         if not record.plan.layouts:
-            keepers = choose_keepers(record.keepers, self._membership.racks())
+            keepers = choose_keepers(record.keepers, self._racks(record))
             owners = [keepers[each * len(keepers) // count] for each in range(count)]
             partners = dict(zip(keepers, reversed(keepers), strict=True))
             first = self._layout(record, START, owners, partners, ())
@@ -227,6 +231,10 @@ class Planner:
         if homes.filling is None or not home_pairs.are_filled(record, self._membership):
             return record
         return self.amend(record, homes=structs.replace(homes, filling=None))
+
+    def _racks(self, record: RunRecord) -> Racks:
+        """An active run waits for room, since its copies lie where they are computed."""
+        return self._membership.racks() if record.phase.active else self.room.racks()
 
     def _having_served(self, record: RunRecord, nodes: Collection[str]) -> RunRecord:
         owed = tuple(
@@ -391,7 +399,7 @@ class Planner:
     ) -> Layout:
         index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
         members = [self._membership.up[name].member for name in index]
-        racks = self._membership.racks()
+        racks = self._racks(record)
         chosen = choose_partners(members, self._membership.stores(), partners, racks)
         # The loss of an arbiter costs a recovery, so a node that the run needs anyway is best.
         last = record.plan.layouts[-1] if record.plan.layouts else record.plan

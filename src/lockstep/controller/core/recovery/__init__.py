@@ -1,5 +1,5 @@
 """Decides from the nodes' inventories where a run goes on after a loss.
 
-In reading order: round, inventories, freshness, search, orphaned_results, degraded, split_brain,
-suspension.
+In reading order: round, inventories, freshness, search, orphaned_results, second_copies, degraded,
+remnants, split_brain, suspension.
 """

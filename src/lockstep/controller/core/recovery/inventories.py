@@ -4,7 +4,8 @@ A copy in an answer exists. The lack of one proves something only if the node is
 process has been up since the copy could first have come, and has found no damage. A restarted
 node's disk may have been put back, and nothing on it would show.
 
-Silence proves nothing, however long it lasts, until an operator gives the node up.
+Silence proves nothing, however long it lasts, until an operator gives the node up. Nor does a copy
+that a disk could not read.
 
 Partitions with the same holders and the same copies share their fate. So a search looks only at
 the first of each such group, and its cost follows the number of nodes.
@@ -13,7 +14,7 @@ the first of each such group, and its cost follows the number of nodes.
 import struct
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from itertools import chain
 
 from msgspec import structs
@@ -47,6 +48,7 @@ class Inventories:
         # Until its steps are past, all who had copies at the last recovery may still have them.
         self._former = sorted({n for r in record.plan.restores for n in (*r.nodes, *r.silent)})
         self._former_silent = self.silent(self._former)
+        self.unsure = {name: each.unread for name, each in sorted(answers.items()) if each.unread}
         self._suspected: dict[int, tuple[str, ...]] = {}
         self._copies = defaultdict[tuple[Kind, int, int], list[Holding]](list)
         sets = dict.fromkeys(each.partitions for one in answers.values() for each in one.copies)
@@ -67,6 +69,13 @@ class Inventories:
     def keys(self, kind: Kind, step: int, generation: int) -> list[Key]:
         """One for each group of partitions."""
         return [Key(self._record.id, step, kind, each, generation) for each in self._firsts]
+
+    def group(self, key: Key) -> list[Key]:
+        """The keys for which one of `keys` stands."""
+        if key.kind is Kind.RESULT:
+            return [key]
+        partitions = (at for at, first in enumerate(self._first_of) if first == key.partition)
+        return [structs.replace(key, partition=each) for each in partitions]
 
     def result_key(self, kept: Kept) -> Key:
         return Key(self._record.id, kept.receipt.step, Kind.RESULT, 0, kept.generation)
@@ -104,6 +113,12 @@ class Inventories:
     def silent(self, names: Iterable[str]) -> list[str]:
         return [n for n in names if n not in self.answers and n not in self._given_up]
 
+    def may_have(self, names: Collection[str], key: Key) -> list[str]:
+        """Those that are silent, or could not read what may be a copy."""
+        unsure = (name for name, unread in self.unsure.items() if unread.covers(key))
+        hidden = [n for n in unsure if n in names and n not in self.holding.get(key, ())]
+        return self.silent(names) + hidden
+
     def holders(self, key: Key) -> tuple[str, ...]:
         """Where the record says that a key belongs, or last was."""
         plan = self._record.plan
@@ -117,9 +132,11 @@ class Inventories:
         return tuple(dict.fromkeys(names))
 
     def silent_holders(self, key: Key) -> tuple[str, ...]:
-        """The silent nodes that may have a copy."""
-        former = self._former_silent if self._is_restored(key) else ()
-        return tuple(dict.fromkeys((*self.silent(self.holders(key)), *former)))
+        """The nodes that may have a copy, and have not said."""
+        former = self._former_silent if self._is_restored(key) else []
+        if self.unsure and self._is_restored(key):
+            former = self.may_have(self._former, key)
+        return tuple(dict.fromkeys((*self.may_have(self.holders(key), key), *former)))
 
     def is_doubled(self, key: Key) -> bool:
         return self.machines(self.holding.get(key, ())) > 1

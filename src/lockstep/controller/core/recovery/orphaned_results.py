@@ -1,12 +1,11 @@
 """Results that nodes have stored, although the record does not call them published.
 
 A recovery publishes them as they are if a forgotten ledger may have shown them to a reader,
-or if their snapshots are gone. They may be down to one copy, so the run keeps a way back, as it
-does on a lone machine. Their steps were saved, since nodes make a result only after that. Release
-0.2.0 did not wait, so witnesses are still heard on it.
+or if their snapshots are gone. They get `second_copies` first, and until the keepers have them the
+run keeps a way back, as it does on a lone machine. Their steps were saved, since nodes make a
+result only after that. Release 0.2.0 did not wait, so witnesses are still heard on it.
 """
 
-import functools
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -145,7 +144,9 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
         eras=eras,
         thin=last.step,
     )
-    return functools.reduce(as_asked, receipts, record)
+    for receipt in receipts:
+        record = as_asked(record.with_hash_noted(receipt.step, receipt.hash), receipt)
+    return record
 
 
 def _was_missed(record: RunRecord, held: Inventories, result: Key) -> bool:

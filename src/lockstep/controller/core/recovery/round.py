@@ -1,7 +1,7 @@
 """One recovery's wait for the nodes' inventories: whom it waits for, and why."""
 
 import dataclasses
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 
 from msgspec import structs
 
@@ -11,6 +11,7 @@ from lockstep.controller.core.recovery import degraded, freshness, orphaned_resu
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.controller.core.recovery.search import Found, Missing
+from lockstep.controller.core.recovery.second_copies import SecondCopies, singles
 from lockstep.protocol import homes
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.layout import unpack_indices
@@ -41,6 +42,7 @@ class Wait:
 class InventoryRound:
     def __init__(self, membership: Membership, term: Term, now: float) -> None:
         self.hopeless = False  # Every holder has answered or was given up, and a piece is missing.
+        self.second_copies = SecondCopies(membership, term.epoch)
         self._membership = membership
         self._term = term
         self._began_at = now
@@ -56,6 +58,11 @@ class InventoryRound:
     @property
     def answered(self) -> frozenset[str]:
         return frozenset(self._inventories)
+
+    @property
+    def unsure(self) -> frozenset[str]:
+        """Those that have answered, and could not read all that they have."""
+        return frozenset(name for name, (_, each) in self._inventories.items() if each.unread)
 
     @property
     def awaited(self) -> tuple[str, ...]:
@@ -118,6 +125,29 @@ class InventoryRound:
             return ""
         return outcome
 
+    def copy_first(self, record: RunRecord, amend: Callable[..., RunRecord]) -> RunRecord | None:
+        """None once the results that the search would publish are on two machines.
+
+        Until then, the record to wait with. A lone machine whose mates are given up does without.
+        """
+        assert self._held and isinstance(self._searched, Found | Missing)
+        held, results, copies = self._held, self._searched.results, self.second_copies
+        lacking = copies.lacking(held, results)
+        if copies.has_failed:
+            return record
+        if lacking and machines(each.member for each in self._membership.up.values()) > 1:
+            heirs = [n for n in copies.order(record, held, lacking) if n not in record.plan.heirs]
+            return amend(record, heirs=(*record.plan.heirs, *heirs)) if heirs else amend(record)
+        return None
+
+    def with_holders(self, record: RunRecord) -> RunRecord:
+        """Lists all nodes that have those results, so that the keepers and readers find them."""
+        assert self._held and isinstance(self._searched, Found | Missing)
+        held, made = self._held, self.second_copies.holder
+        keys = map(held.result_key, self._searched.results)
+        names = (name for key in keys for name in (*held.holding[key], made(key)) if name)
+        return structs.replace(record, archives=tuple(dict.fromkeys((*record.archives, *names))))
+
     def at_risk(self, record: RunRecord, node: str) -> str:
         wait = self._searched
         if isinstance(wait, Wait) and node in wait.nodes:
@@ -128,7 +158,7 @@ class InventoryRound:
     def fail(self, record: RunRecord, error: str) -> RunRecord:
         """Ends a hopeless run, unless its stored results are all that it had yet to publish."""
         assert isinstance(self._searched, Missing)
-        record = orphaned_results.publish(record, self._searched.results)
+        record = orphaned_results.publish(self.with_holders(record), self._searched.results)
         if has_failed_at_end(record):
             return structs.replace(record, phase=Phase.FAILED)
         if record.published == record.spec.steps - 1:
@@ -154,9 +184,10 @@ class InventoryRound:
             return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
         outcome = _search(record, held, fresh)
         if isinstance(outcome, Missing) and outcome.silent:
-            return Wait(
-                outcome.silent, describe(record, outcome), _open_steps(record, outcome.step)
-            )
+            why = describe(record, outcome)
+            if unsure := [name for name in outcome.silent if name in held.unsure]:
+                why += f" (the disk of {few(unsure)} gives errors; stop a node to give it up)"
+            return Wait(outcome.silent, why, _open_steps(record, outcome.step))
         if isinstance(outcome, Missing):
             return outcome
         if awaited := freshness.lacking_for_quorum(record, held, membership.draining):
@@ -174,17 +205,15 @@ class InventoryRound:
                 why = f"the ledger was lost, and {few(awaited)} may know a later state of the run"
                 return Wait(tuple(awaited), why, f"every step from {step} on")
             outcome = dataclasses.replace(outcome, untraced=step)
-        return dataclasses.replace(outcome, epoch=self._term.epoch)
+        return dataclasses.replace(outcome, epoch=self._term.epoch, answered=frozenset(heard))
 
     def _needed_for_second_copies(
         self, record: RunRecord, held: Inventories, found: Found
     ) -> list[str]:
         """The last machine publishes by itself only once the others have been given up."""
         publishes = found.falls_back or min(found.saved, record.last_step) > record.published
-        if (
-            not (record.phase.active and publishes)
-            or machines(self._membership.stores().values()) > 1
-        ):
+        publishes = (record.phase.active and publishes) or bool(singles(held, found.results))
+        if not publishes or machines(self._membership.stores().values()) > 1:
             return []
         return sorted(held.silent(record.plan.holders.union(record.keepers)))
 
@@ -222,7 +251,8 @@ def _first_unfound(record: RunRecord, found: Found) -> int:
 def _may_have_shown(record: RunRecord, held: Inventories, found: Found) -> list[str]:
     """Silent nodes, if they may have served a result that no answer has and no witness denies."""
     keys = (key for key in map(held.result_key, found.pledged) if key not in held.holding)
-    if awaited := held.silent({n: 0 for key in keys for n in homes.first_holders(record, key)}):
+    names = (name for key in keys for name in held.may_have(homes.first_holders(record, key), key))
+    if awaited := [*dict.fromkeys(names)]:
         return awaited  # Only its seal was found.
     step = _first_unfound(record, found)
     if step > record.unheard.last or step in record.pledged or record.degraded:
@@ -239,7 +269,7 @@ def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | M
     outcome = search.search(record, held, stale)
     gap = outcome.lost if isinstance(outcome, Found) else outcome
     if not gap and (key := held.lost_result()):  # The way back can make it again.
-        silent = tuple(held.silent(homes.first_holders(record, key)))
+        silent = tuple(held.may_have(homes.first_holders(record, key), key))
         if silent:
             return Missing(key.kind, key.step, 0, silent, silent)
         earlier = search.search_again(record, held, stale)
@@ -248,10 +278,14 @@ def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | M
         earlier = search.search_again(record, held, stale)
         if earlier.silent if isinstance(earlier, Missing) else not earlier.lost:
             return earlier
-    if gap and not gap.silent and (keepers := tuple(held.silent(record.keepers))):
+    if not gap or gap.silent:
+        return outcome
+    key = Key(record.id, max(gap.step, record.published + 1), Kind.RESULT, 0, record.attempt)
+    if keepers := tuple(held.may_have(record.keepers, key)):
         # The result may be stored there, and would stand in for what is lost.
-        return Missing(Kind.RESULT, max(gap.step, record.published + 1), 0, keepers, keepers)
-    return outcome
+        return Missing(Kind.RESULT, key.step, 0, keepers, keepers)
+    is_over = isinstance(outcome, Missing) and not outcome.results
+    return (search.search_remnants(record, held) if is_over else None) or outcome
 
 
 def _open_steps(record: RunRecord, first: int | None = None) -> str:

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from lockstep.controller.core.recovery import degraded, orphaned_results
+from lockstep.controller.core.recovery import degraded, orphaned_results, remnants
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol import lineage
 from lockstep.protocol.record import (
@@ -20,6 +20,8 @@ from lockstep.protocol.record import (
     Key,
     Kind,
     Phase,
+    Plan,
+    Remnant,
     Restore,
     RunRecord,
     SavedStep,
@@ -54,9 +56,14 @@ class Found:
     pledged: tuple[Kept, ...] = ()  # Readers may have seen them, but they must be computed again.
     judged: int = -1  # The last result that a lost ledger may have published, and that was found.
     untraced: int | None = None  # Readers may have seen this result, and nothing is left of it.
+    remnant: Remnant | None = None  # If it `falls_back` to that.
+    answered: frozenset[str] = frozenset()
 
-    def applied(self, record: RunRecord) -> RunRecord:
-        """The record of a new attempt, which has yet to make its second copies."""
+    def applied(self, record: RunRecord, old: Plan) -> RunRecord:
+        """The record of a new attempt, which has yet to make its second copies.
+
+        `record` has that attempt's plan, and `old` is the one by which the copies were found.
+        """
         record, had_way_back = self._with_attempt_ended(record), record.fallback is not None
         record = orphaned_results.pledge(
             orphaned_results.publish(record, self.results), self.pledged
@@ -67,6 +74,8 @@ class Found:
             record = structs.replace(record, fallback=fallback)
         if self.untraced is not None:
             record = structs.replace(record, pledged=record.pledged | {self.untraced: UNKNOWN_HASH})
+        if self.remnant:
+            record = remnants.as_fallback(record, self.remnant)
         record = structs.replace(
             degraded.undo(record) if self.falls_back else record,
             attempt=record.generation,
@@ -77,6 +86,7 @@ class Found:
             quiescent=False,
             unheard=Unheard(),
         )
+        record = remnants.noted(record, old, self.answered)
         return structs.replace(record, supersedes=max(record.supersedes, record.reach))
 
     def _with_attempt_ended(self, record: RunRecord) -> RunRecord:
@@ -140,6 +150,16 @@ def search_again(record: RunRecord, held: Inventories, stale: bool) -> Found | M
         return outcome
     seen, pledged = orphaned_results.maybe_seen(record, held, stale)
     return replace(outcome, falls_back=True, pledged=pledged or seen)
+
+
+def search_remnants(record: RunRecord, held: Inventories) -> Found | None:
+    """The same from what returning holders have kept, if all that came after it is lost."""
+    for remnant in remnants.ways_back(record, held):
+        earlier = degraded.undo(remnants.as_fallback(record, remnant))
+        outcome = _Search(earlier, held, earlier.published).run()
+        if isinstance(outcome, Found) and not outcome.lost:
+            return replace(outcome, falls_back=True, remnant=remnant)
+    return None
 
 
 def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:

@@ -23,6 +23,9 @@ class Suspension:
     def begin(self, now: float) -> None:
         self._until, self._members = now + SUSPENDED_S, ()
 
+    def is_under_way(self, now: float) -> bool:
+        return now < self._until
+
     def holds(self, record: RunRecord, now: float) -> bool:
         """Whether to leave the record alone, whichever nodes go."""
         if now >= self._until:

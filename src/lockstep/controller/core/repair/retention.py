@@ -5,7 +5,12 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.controller.core.placement.home_pairs import last_sent, unarchived, unfilled
+from lockstep.controller.core.placement.home_pairs import (
+    is_handing_over,
+    last_sent,
+    unarchived,
+    unfilled,
+)
 from lockstep.controller.core.repair import shortage
 from lockstep.protocol import replicas
 from lockstep.protocol.control import Meter
@@ -76,18 +81,21 @@ def _need_for_results(
     if node in record.keepers or node in homes.nodes:
         return "it holds results, and no other node has taken its place yet"
     queued = record.phase is Phase.QUEUED and node in record.archives
-    if queued and (behind := unarchived(record, membership, record.published, node)):
+    if queued and (behind := unarchived(record, membership, record.published, {node})):
         return f"its program or its results have yet to reach {few(behind)}"
-    if homes.filling is not None and node in (*homes.former, *record.archives):
+    is_former = node in homes.former or node in record.archives
+    if homes.filling is not None and is_former:
         if (step := last_sent(record, meters)) > record.published:
             return f"it may be sent results until step {step} is published"
         if behind := unfilled(record, membership, step, node):
             return _COPYING + few(behind)
+    if is_former and is_handing_over(record, membership, node):
+        return "the homes of its results or kept snapshots have yet to read them back"
     # Filling covers all that a former keeper was sent. Reports never catch up with short steps.
     if node not in record.archives or (record.phase.active and homes.pairs):
         return ""
     step = record.published - (LAG_STEPS_MAX if record.phase.active else 0)
-    behind = unarchived(record, membership, step, node)
+    behind = unarchived(record, membership, step, {node})
     return _COPYING + few(behind) if behind else ""
 
 
@@ -113,5 +121,5 @@ def _waiting_for(node: str, record: RunRecord, membership: Membership) -> list[s
     if not replicas.is_moving(record) or node not in former:
         return []
     searches = shortage.failed_searches(record, membership)
-    asked = {holder for holder, failed in searches if node not in failed}
+    asked = {holder for holder, search in searches if node not in search.unanswered}
     return [name for name in shortage.unrestored(record, membership) if name not in asked]

@@ -1,15 +1,16 @@
 """Compares the copies that a run's record wants with those that the disks report."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.placement.home_pairs import unfilled
 from lockstep.protocol import homes, replicas
-from lockstep.protocol.control import REPORT_EVERY_S
-from lockstep.protocol.record import Kind, Phase, RunRecord
+from lockstep.protocol.control import REPORT_EVERY_S, Disk, Search
+from lockstep.protocol.record import LAG_STEPS_MAX, Kind, Phase, RunRecord
 from lockstep.words import few
 
+_NO_NEW_STEP = "no new step is saved until they are there"
 _LEARNING_S = 4 * REPORT_EVERY_S  # To get a record, look at the disk, and report.
 
 
@@ -22,14 +23,12 @@ def unrestored(record: RunRecord, membership: Membership) -> list[str]:
     ]
 
 
-def failed_searches(
-    record: RunRecord, membership: Membership
-) -> Iterator[tuple[str, tuple[str, ...]]]:
-    """Each holder that has asked every source in vain, with the sources that did not answer."""
+def failed_searches(record: RunRecord, membership: Membership) -> Iterator[tuple[str, Search]]:
+    """Each holder that has asked every source in vain."""
     for name in sorted(replicas.all_holders(record) & membership.up.keys()):
         search = membership.up[name].report.disk.holder_searches.get(record.id)
         if search and search.serial == record.plan.serial:
-            yield name, search.failed
+            yield name, search
 
 
 def describe(record: RunRecord, membership: Membership, now: float) -> str:
@@ -45,7 +44,8 @@ def describe(record: RunRecord, membership: Membership, now: float) -> str:
         late and f"results, kept snapshots or the program are missing on {few(late)}"
     ]
     if record.phase is Phase.RUNNING:  # It recovers from any other loss.
-        findings += [not (record.saving or record.degraded) and "its snapshots are being restored"]
+        is_waiting = not (record.saving or record.degraded)
+        findings += [is_waiting and (_NO_NEW_STEP if late else "its snapshots are being restored")]
     else:
         away = [name for name in stores if name not in membership.up]
         behind = [name for name in holders if _lacking(record, membership, name)]
@@ -55,6 +55,10 @@ def describe(record: RunRecord, membership: Membership, now: float) -> str:
             (near := _in_one_rack(record, membership)) and f"{few(near)} are in one rack",
             behind and f"part of its last snapshot is missing on {few(behind)}",
         ]
+    cramped = (name for name in stores if name in membership.without_room and name in membership.up)
+    full = [name for name in cramped if record.id in membership.up[name].report.disk.without_room]
+    if full and (late or record.phase is not Phase.RUNNING):
+        findings.append(f"the disk of {few(full)} is full")
     if found := ", and ".join(each for each in findings if each):
         return f"short of copies: {found}"
     filling = _filling(record, membership)
@@ -86,8 +90,18 @@ def lost_result(record: RunRecord, membership: Membership) -> str:
         key = record.key(Kind.RESULT, step, 0)
         holders = homes.homes_of(record, key) if spread else record.keepers
         if {missing[name] for name in holders if name in missing} == {step}:
+            disks = [membership.up[name].report.disk for name in holders if name in missing]
+            if unsure := _unsure_sources(record, disks):
+                return f"result {step} may be only on {few(unsure)}, whose disk gives errors"
             return f"result {step} has no good copy on any node that is up"
     return ""
+
+
+def _unsure_sources(record: RunRecord, disks: Iterable[Disk]) -> list[str]:
+    searches = (
+        s.get(record.id) for each in disks for s in (each.keeper_searches, each.home_searches)
+    )
+    return sorted({name for search in searches if search for name in search.unsure})
 
 
 def _in_one_rack(record: RunRecord, membership: Membership) -> list[str]:
@@ -119,10 +133,13 @@ def _lacking(record: RunRecord, membership: Membership, name: str) -> int | None
 
 
 def _filling(record: RunRecord, membership: Membership) -> list[str]:
-    """The keepers and homes of a run at rest that have not reported their new share yet."""
-    if record.plan.homes.filling is None or record.phase.active:
+    """The keepers and homes that have not reported their new share yet."""
+    if (filling := record.plan.homes.filling) is None:
         return []
-    step = min(record.plan.homes.filling, record.published)
+    # Reports trail an active run, which sends its later steps to the new ones anyway.
+    step = min(filling - (LAG_STEPS_MAX + 1) * record.phase.active, record.published)
+    if step < 0 and record.phase.active:
+        return []
     return [name for name in unfilled(record, membership, step) if name in membership.up]
 
 
@@ -137,5 +154,6 @@ def _without_results(record: RunRecord, membership: Membership) -> list[str]:
         name
         for name, disk in disks.items()
         if record.id in disk.keeper_searches
+        or (record.id in disk.without_room and record.id in disk.catching_up)
         or (record.id in disk.home_searches and disk.home_searches[record.id].in_vain)
     ]

@@ -39,9 +39,7 @@ class Repairer:
         self._retry_at = 0.0
         self._hopeless = False
         self._well_placed: tuple[int, int] | None = None  # For this membership and plan.
-        self._tended: tuple[int, int] | None = (
-            None  # The homes were right for this membership and plan.
-        )
+        self._tended: object = None  # What the homes were last found right for.
 
     def need(self, record: RunRecord, holder: str) -> str:
         """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
@@ -59,8 +57,13 @@ class Repairer:
     def tend(self, record: RunRecord, now: float) -> RunRecord:
         """Replaces a keeper or a home that is draining, or has been away for long."""
         membership, planner = self._membership, self._planner
+        if planner.room.look(record.id):  # It may be a holder, which a new search replaces.
+            self._well_placed = None
+            if not planner.room.refusing.isdisjoint(record.plan.holders):
+                self.interrupt()
         record = self._tend_keepers(record, now)
-        homes, state = record.plan.homes, (membership.changes, record.plan.serial)
+        homes = record.plan.homes
+        state = (membership.changes, record.plan.serial, planner.room.refusing)
         if membership.warming_up(now) or self._tended == state:
             return record
         waits = self._may_return(homes.nodes, now)
@@ -92,7 +95,8 @@ class Repairer:
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, membership))
         needed = doubtful or interrupted or in_vain or self._is_misplaced(record)
-        needed = needed or record.may_have_shown_more
+        returned = any(membership.up.keys() >= {*each.nodes} for each in record.remnants)
+        needed = needed or record.may_have_shown_more or returned
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
@@ -125,8 +129,13 @@ class Repairer:
                 return record
             if record.settled and machines(self._membership.stores().values()) < 2:
                 return record
-            ended = record.published >= record.last_step
-            record = found.applied(self._planner.rehouse(record, found.restores))
+            if copying := inquiry.copy_first(record, self._planner.amend):
+                if inquiry.second_copies.has_failed:
+                    self.interrupt()
+                return copying
+            ended, old = record.published >= record.last_step, record.plan
+            record = self._planner.rehouse(inquiry.with_holders(record), found.restores)
+            record = found.applied(record, old)
             # It computes the lost results again, and then ends as it did before.
             undone = ended and record.published < record.last_step
             return structs.replace(record, phase=Phase.QUEUED) if undone else record
@@ -195,9 +204,9 @@ class Repairer:
 
     def _unblock(self, record: RunRecord, now: float) -> None:
         """A holder that cannot get a copy has a bad link, or the copy has gone since the search."""
-        for holder, failed in shortage.failed_searches(record, self._membership):
+        for holder, search in shortage.failed_searches(record, self._membership):
             self.interrupt()
-            up = (name for name in failed if name in self._membership.up)
+            up = (name for name in search.failed if name in self._membership.up)
             if source := next(filter(self._membership.is_linked, up), None):
                 self._membership.blame_link(source, holder, now)  # The source has the only copy.
             return
@@ -220,7 +229,7 @@ class Repairer:
             )
         if {*inquiry.awaited} - self._membership.draining:  # One that is drained will not return.
             freed -= inquiry.still_awaited(record, leaving)
-        self._copying, self._freed = set(orders), freed
+        self._copying, self._freed = set(orders), freed - inquiry.unsure
         return record
 
     def _with_vacated(self, record: RunRecord, freed: frozenset[str]) -> RunRecord:

@@ -7,7 +7,9 @@ from msgspec import structs
 from lockstep.controller.core.commit import Steps, have_holders_reported
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
+from lockstep.controller.core.placement import home_pairs
 from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.recovery import remnants
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention
 from lockstep.controller.core.runs import doubts
@@ -36,8 +38,12 @@ class Advance:
         if self.steps.await_homes and not record.writes:
             record = structs.replace(self.planner.amend(record), writes=True)
             record = self.planner.with_homes(record)
+        if self.may_plan and record.plan.homes.pairs:  # The next step may be hours away.
+            self.planner.room.look(record.id)
+            record = self.planner.with_homes(record)
+        housed = record
         if not retention.needs_fallback(record, self.membership):
-            record = self.steps.confirm(record)
+            record = self._confirm(record, now)
         if not before.saving:
             record = self.suspension.withhold_credit(record, now)
         if saved := self.steps.save_next(record):
@@ -53,8 +59,9 @@ class Advance:
             computed_at = self.steps.computed_at.get(record.published)
             self.accounts.published(record, works, computed_at, now)
             self.planner.learn(record, Side.ANALYSIS, works)
+            record = remnants.without_returned(record, self.membership.up.keys())
         wall_s = self.accounts.wall_s(now)
-        if record is before:  # A checkpoint may end long before the next step does.
+        if record is housed:  # A checkpoint may end long before the next step does.
             return checkpoints.follow(record, record, self.membership, wall_s)
         record = doubts.with_compared(self._place(record), self.accounts.meters)
         record = checkpoints.follow(unpublished, record, self.membership, wall_s)
@@ -63,6 +70,18 @@ class Advance:
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
             record = structs.replace(record, confirmed_in=self.epoch)
         return retention.release(record, self.membership)
+
+    def _confirm(self, record: RunRecord, now: float) -> RunRecord:
+        """No new step is saved before the copies of lost keepers and homes are made again."""
+        if record.saving or not record.plan.lost or record.degraded:
+            return self.steps.confirm(record)
+        if self.steps.began_after is None:
+            self.steps.began_after = record.published
+        restoring = home_pairs.restoring(record, self.membership, self.steps.began_after)
+        if restoring or not self.may_plan:
+            return self.steps.confirm(record, is_short=not self.suspension.is_under_way(now))
+        record = self.steps.confirm(record)
+        return self.planner.amend(record, lost={}) if record.saving else record
 
     def _place(self, record: RunRecord) -> RunRecord:
         up, plan = self.membership.up, record.plan

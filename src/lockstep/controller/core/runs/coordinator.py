@@ -214,6 +214,8 @@ class Coordinator:
         match message:
             case Inventory():
                 self._generation.inquiry.add(node, message)
+            case Duplicated() if message.number:
+                self._generation.inquiry.second_copies.on_duplicated(node, message, now)
             case Duplicated() if self.mender is not None:
                 self.mender.on_duplicated(node, message, now)
             case Duplicated() if record.phase is Phase.RUNNING:
@@ -428,8 +430,12 @@ class Coordinator:
             return structs.replace(record, engine="")
         inquiry = self._generation.inquiry
         found = inquiry.conclude(record, self.audience.nodes, now)
-        if self.mender and self.mender.outdates(inquiry):
+        if inquiry.second_copies.has_failed or (self.mender and self.mender.outdates(inquiry)):
             return self._recovering(record)
+        is_known = inquiry.hopeless or not isinstance(found, str)
+        if is_known and (copying := inquiry.copy_first(record, self.planner.amend)):
+            self.waiting = "copying its last results to a second machine"
+            return copying
         if isinstance(found, str):
             self.waiting = found
             for name in inquiry.awaited:
@@ -458,7 +464,9 @@ class Coordinator:
         if found.lost:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
-        record = found.applied(self.planner.afresh(record, crew, readiness.ready, found.restores))
+        record, old = inquiry.with_holders(record), record.plan
+        record = self.planner.afresh(record, crew, readiness.ready, found.restores)
+        record = found.applied(record, old)
         record = doubts.closed(record.with_program_noted(engines.release_of(crew, membership)))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach

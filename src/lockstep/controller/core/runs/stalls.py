@@ -32,6 +32,8 @@ class StallWatch:
         # The analysis of a step that is not saved may wait for a second machine, which is no stall.
         if now < self._check_at or (record.degraded and record.published >= record.saved):
             return ""
+        if record.plan.lost and not (record.saving or record.degraded):  # It waits for copies.
+            return ""
         self._check_at = now + _CHECK_EVERY_S
         stories, waits, in_flight, busy_s, held = [], [], 0, 0.0, 0
         for name in sorted(record.plan.holders):

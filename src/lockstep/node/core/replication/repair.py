@@ -6,7 +6,7 @@ from collections.abc import Container
 from lockstep.node.core.effects import AskVault, Effect
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Key, Kind, RunRecord
-from lockstep.protocol.vault import Cause, Failed, Reply, Request, Send
+from lockstep.protocol.vault import Cause, Failed, Reply, Send
 
 
 class Rebuild:
@@ -42,28 +42,29 @@ class Rebuild:
 
 
 class Duplication:
-    """A draining node sends what the leader names. It goes in step order, like all copies."""
+    """A node sends the copies that the leader names. It goes in step order, like all copies."""
 
     def __init__(self, record: RunRecord, order: Duplicate, out: list[Effect]) -> None:
         self._order = order
         self._out = out
         self._steps: defaultdict[int, list[Send]] = defaultdict(list)
         for key, target in order.copies:
-            send = Send(key, record.generation, record.plan.member[target], None)
+            send = Send(key, record.generation, record.plan.member[target], None, order.number)
             self._steps[max(key.step, record.saved)].append(send)
         self._under_way = 0
         self._send_next()
 
-    def answered(self, request: Request, reply: Reply) -> Duplicated | None:
+    def answered(self, request: Send, reply: Reply) -> Duplicated | None:
         """Returns the answer to the order, once there is one."""
+        if request.order != self._order.number:
+            return None  # This order has replaced that one.
         self._under_way -= 1
-        run, generation = self._order.run, self._order.generation
+        run, generation, number = self._order.run, self._order.generation, self._order.number
         if isinstance(reply, Failed):
-            away = reply.cause is Cause.UNREACHABLE
-            peer = request.target.name if isinstance(request, Send) and away else ""
-            return Duplicated(run, generation, False, unreachable=peer)
+            peer = request.target.name if reply.cause is Cause.UNREACHABLE else ""
+            return Duplicated(run, generation, False, unreachable=peer, number=number)
         if not (self._under_way or self._steps):
-            return Duplicated(run, generation, True)
+            return Duplicated(run, generation, True, number=number)
         if not self._under_way:
             self._send_next()
         return None

@@ -6,6 +6,7 @@ from lockstep.protocol import vault
 from lockstep.protocol.vault import Cause, Failed, Reply, Request
 
 _RETRY_S = 0.5
+_SURVEY_PAUSE_S_MAX = 30.0
 _Renewed = vault.KeepTerm | vault.KeepDeletions | vault.KeepOrders
 _ESSENTIAL = _Renewed | vault.KeepRecord | vault.SurveyCopies | vault.Unpack
 
@@ -32,6 +33,8 @@ class Retries:
     def __init__(self) -> None:
         self._failed: dict[tuple[type, str], tuple[float, Request]] = {}
         self._newest: dict[type, Request] = {}
+        # By run: a survey that could not read some copies, when to repeat it, and the last pause.
+        self._unsure: dict[str, tuple[Request, float, float]] = {}
 
     @property
     def failing(self) -> bool:
@@ -47,6 +50,8 @@ class Retries:
         if not isinstance(request, _ESSENTIAL):
             return
         key = (type(request), run_of(request))
+        if isinstance(request, vault.SurveyCopies):
+            self._note_survey(request, reply, now)
         if isinstance(reply, Failed) and reply.cause is Cause.DAMAGED:
             self._failed[key] = (now + _RETRY_S, request)
         elif key in self._failed and self._failed[key][1] is request:
@@ -54,6 +59,7 @@ class Retries:
 
     def forget(self, run: str) -> None:
         self._failed = {key: each for key, each in self._failed.items() if key[1] != run}
+        self._unsure.pop(run, None)
 
     def due(self, now: float) -> list[Request]:
         due = {
@@ -62,4 +68,14 @@ class Retries:
             if at <= now
         }
         self._failed.update((key, (math.inf, request)) for key, request in due.items())
-        return list(due.values())
+        surveys = {run: each for run, each in self._unsure.items() if each[1] <= now}
+        self._unsure.update((run, (each[0], math.inf, each[2])) for run, each in surveys.items())
+        return [*due.values(), *(each[0] for each in surveys.values())]
+
+    def _note_survey(self, request: vault.SurveyCopies, reply: Reply, now: float) -> None:
+        last, _, pause_s = self._unsure.get(request.run, (None, 0.0, 0.0))
+        if isinstance(reply, vault.Surveyed) and reply.unread:
+            pause_s = min(2 * pause_s, _SURVEY_PAUSE_S_MAX) if last == request else _RETRY_S
+            self._unsure[request.run] = request, now + pause_s, pause_s
+        elif last == request:
+            del self._unsure[request.run]
