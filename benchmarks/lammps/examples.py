@@ -2,6 +2,7 @@
 
     python -m benchmarks.lammps.examples FOLDER OUT.jsonl --jobs 8
 
+Each runs with LAMMPS's own pair styles, and then with the kernels, as it does by default.
 A script that takes plain LAMMPS longer than `--seconds` has its runs shortened, on both sides.
 With `--ranks`, a gang that is killed twice is compared with mpiexec.
 """
@@ -63,15 +64,18 @@ def judge(original: Path, seconds: float, ranks: int) -> dict[str, Any]:
             return {"verdict": "too slow to compare"}
         except RuntimeError as error:
             return {"verdict": "fails in plain LAMMPS", "why": str(error)[:200]}
-        return {"shortened": is_shortened} | _compare(script, expected, ranks)
+        own, default = (_compare(script, expected, ranks, each) for each in (False, True))
+        return {"shortened": is_shortened, "with kernels": default} | own
 
 
-def _compare(script: Path, expected: differential.Outcome, ranks: int) -> dict[str, Any]:
+def _compare(
+    script: Path, expected: differential.Outcome, ranks: int, vectorised: bool
+) -> dict[str, Any]:
     timesteps = [
         int(each) for each in re.findall(rb"for (\d+) steps", b"".join(expected.files.values()))
     ]
     table = {"input": str(script), "timesteps_per_step": max(7, sum(timesteps) // _STEPS + 1)}
-    table |= {"analysis": {"width": 64, "height": 48}, "vectorised": False}
+    table |= {"analysis": {"width": 64, "height": 48}, "vectorised": vectorised}
     try:
         made = build(table | {"ranks": 1})
     except ProgramError as error:
@@ -82,6 +86,8 @@ def _compare(script: Path, expected: differential.Outcome, ranks: int) -> dict[s
         results = [{failures.RUN_FAILED: repr(error)}]
     if why := results[-1].get(failures.RUN_FAILED):
         return {"verdict": "stopped midway", "why": why[-400:]}
+    if why := results[-1].get("not_vectorised"):
+        return {"verdict": "a kernel has failed its check", "why": why}
     wrong = differential.differences(expected, differential.joined(results))
     if wrong and not differential.differences(expected, differential.joined(results), 1e-9):
         return {"verdict": "equal to rounding", "why": wrong[:5]}
@@ -114,8 +120,9 @@ def main() -> None:
         for done in as_completed(work):
             rows += done.result()
             given.out.write_text("".join(json.dumps(row) + "\n" for row in rows))
-    for verdict, count in Counter(row["verdict"] for row in rows).most_common():
-        print(f"{count:4} {verdict}")
+    verdicts = Counter((e["verdict"], e.get("with kernels", e)["verdict"]) for e in rows)
+    for (own, default), count in verdicts.most_common():
+        print(f"{count:4} {own}; with the kernels: {default}")
 
 
 if __name__ == "__main__":

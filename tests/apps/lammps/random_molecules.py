@@ -70,19 +70,21 @@ def script(draw):
     return "\n".join([*lines, _END, ""]).replace("; ", "\n")
 
 
-def differences(seed, folder):
+def differences(seed, folder, vectorised):
     draw, path = random.Random(seed), folder / "in.test"
     path.write_text(script(draw))
     shutil.copy(Path(__file__).with_name("water.mol"), folder)
     expected = on_ranks.unbroken(path, ranks := draw.randint(2, 4), seconds=60)
-    found = on_ranks.run(path, ranks, timesteps_per_step=draw.randint(7, 15), vectorised=False)
-    return differential.differences(expected, differential.joined(found))
+    found = on_ranks.run(path, ranks, timesteps_per_step=draw.randint(7, 15), vectorised=vectorised)
+    wrong = differential.differences(expected, differential.joined(found), 1e-8 * vectorised)
+    return wrong + [each["not_vectorised"] for each in found[-1:] if "not_vectorised" in each]
 
 
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         with tempfile.TemporaryDirectory() as scratch:
             try:
-                print(seed, differences(seed, Path(scratch)) or "equal", flush=True)
+                found = [differences(seed, Path(scratch), each) for each in (False, True)]
+                print(seed, found if any(found) else "equal", flush=True)
             except RuntimeError as error:
                 print(seed, "fails in plain LAMMPS:", repr(error)[-200:], flush=True)

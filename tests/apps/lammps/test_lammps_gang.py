@@ -71,7 +71,12 @@ def test_files_and_loops_are_those_of_mpiexec(name, write, apart):
 
 @pytest.mark.parametrize("seed", [0, 1])
 def test_charged_molecules_in_a_tilted_box_have_the_bytes_of_mpiexec(seed, tmp_path, apart):
-    assert apart(random_molecules.differences, seed, tmp_path) == []
+    assert apart(random_molecules.differences, seed, tmp_path, False) == []
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_charged_molecules_agree_to_rounding_under_the_kernels(seed, tmp_path, apart):
+    assert apart(random_molecules.differences, seed, tmp_path, True) == []
 
 
 @pytest.mark.parametrize("variables", [{"s": 1}, {"s": [1, 2]}])

@@ -54,8 +54,6 @@ def test_they_agree_with_a_lammps_that_has_them(name, script, write, apart, tmp_
     path.write_text(
         path.read_text().replace("\nset type", "\nmass * 1\nreset_atoms id sort yes\nset type")
     )
-    if name == "mlip":  # Its own code splits the stress otherwise.
-        path.write_text(path.read_text().replace(" c_s[*]", ""))
     ours = differential.joined(apart(on_ranks.run, path, 2, 1, timesteps_per_step=10))
     folder = differential.copy_of(path.parent, tmp_path_factory.mktemp("plain"))
     potentials = {"LAMMPS_POTENTIALS": str(on_ranks.library.potentials_folder())}
@@ -103,6 +101,10 @@ def test_md_takes_a_script_that_it_can_run(name, write, monkeypatch):
     path = write(name, "timestep 0.0002; fix 1 all nve; run 12")
     text = path.read_text().replace("prism", "block").replace(" 0.5 -0.3 0.4", "")
     text = text.replace("pe c_p[*]", "pe press pxy")
+    if name in ("mlip", "mlip 2", "nep"):  # Their codes share a bond's virial otherwise than md.
+        path.write_text(text)
+        assert "md does not compute c_s as this" in loading.load(path).description
+        text = text.replace(" c_s[*]", "")
     path.write_text(text.replace("compute e", "minimize 0 0 2 10\ncompute e"))
     with path.with_name("bundle.zip").open("wb") as bundle:
         files = pack_file(path, bundle, None).files
@@ -113,6 +115,39 @@ def test_md_takes_a_script_that_it_can_run(name, write, monkeypatch):
     for file in ("atoms.dump", "log.lammps"):
         one, other = (vectorised.numbers(file, each.files[file]) for each in (theirs, ours))
         assert len(one) and np.allclose(one, other, 1e-6, 1e-8 * abs(one).max())
+
+
+def test_the_start_says_that_mlip_3_gives_atoms_no_stress(write):
+    assert "MLIP 3 adds nothing" in loading.load(write("mlip", "run 1")).description
+    assert "MLIP 3" not in loading.load(write("mlip 2", "run 1")).description
+
+
+def test_under_mlip_2_an_atoms_stress_is_the_slope_of_its_own_energy(write):
+    def dumped(strain):
+        lines = f"change_box all z scale {1 + strain} remap; compute w all stress/atom NULL pair; "
+        lines += "dump w all custom 1 w.txt id c_e c_w[3]; dump_modify w sort id format float %.17g"
+        path = write("mlip 2", f"{lines}; run 0")
+        path.write_text(path.read_text().replace("0.5 -0.3 0.4", "0 0 0"))
+        return np.loadtxt(differential.joined(inline(path)).files["w.txt"].splitlines()[9:])
+
+    before, now, after = map(dumped, (-1e-6, 0, 1e-6))
+    slopes = (after[:, 1] - before[:, 1]) / 2e-6 * 1.6021765e6
+    assert np.allclose(now[:, 2], slopes, 0, 1e-6 * abs(slopes).max())
+
+
+def test_under_nep_atoms_have_calorines_stresses_and_no_heat_flux(write):
+    calculators, ase = pytest.importorskip("calorine.calculators"), pytest.importorskip("ase.io")
+    lines = "compute w all stress/atom NULL pair; dump w all custom 1 w.txt id type x y z c_w[*]; "
+    path = write("nep", f"{lines}dump_modify w sort id format float %.17g; run 0")
+    path.with_name("w").write_bytes(differential.joined(inline(path)).files["w.txt"])
+    atoms = ase.read(path.with_name("w"), format="lammps-dump-text", specorder=["Cu", "O"])
+    atoms.calc = calculators.CPUNEP(str(path.with_name("nep.txt")))
+    atoms.get_forces()
+    theirs = atoms.calc.results["stresses"][:, [0, 4, 8, 1, 2, 5]] * atoms.get_volume()
+    ours = np.loadtxt(path.with_name("w"), skiprows=9)[:, 5:] / -1.6021765e6
+    assert np.allclose(ours, theirs, 0, 1e-8 * abs(theirs).max())
+    with pytest.raises(lockstep.ProgramError, match="centroid stress"):
+        inline(write("nep", "compute k all ke/atom; compute j all heat/flux k e s; run 0"))
 
 
 def test_a_gang_loads_from_its_file(write):

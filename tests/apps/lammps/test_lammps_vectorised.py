@@ -162,7 +162,19 @@ EDGES = {
         "dump_modify c sort id; run 15",
         None,
     ),
-    "a table": ("eam/fs", "run 5; pair_write 1 1 9 r 2 5 /dev/null x; run 15", None),
+    "a table": ("eam/fs", "run 5; pair_write 1 1 9 r 2 5 a.txt x; run 15", None),
+    "a table after a halt": (
+        "eam/fs",
+        "variable s equal step; fix 2 all halt 1 v_s > 6 error continue; run 30; "
+        "pair_write 1 1 9 r 2 5 a.txt x",
+        None,
+    ),
+    "a check amid displaced atoms": (
+        "eam/fs",
+        "group g id 1:20; fix 2 g numdiff 7 0.01; run 7",
+        None,
+    ),
+    "two charges last": ("eam over zbl", "pair_coeff 1 2 zbl 28 29; run 5", None),
     "deleted atoms": (
         "meam",
         "run 5; region h sphere 2 2 2 1; delete_atoms region h; run 15",
@@ -224,7 +236,7 @@ EDGES = {
 @pytest.mark.parametrize("edge", EDGES)
 def test_whatever_reaches_into_a_style_gets_what_it_would_have(edge, write, apart):
     name, lines, why = EDGES[edge]
-    path = write(name, f"fix 1 all nve; {lines}")
+    path = write(name, f"fix 1 all nve; {lines}", "atom_modify map yes" * ("numdiff " in lines))
     results = apart(on_ranks.run, path, 2, 1, timesteps_per_step=10)
     require_close(on_ranks.unbroken(path, 2), ours := differential.joined(results))
     others = {*said(ours).values()} - {"kernel"}
@@ -254,6 +266,18 @@ def test_pairs_that_bonds_weaken_or_exclude(name, write):
     results = inline(path)
     require_close(differential.unbroken(path), ours := differential.joined(results))
     assert {*said(ours).values()} == {", because of bonds" if name == "meam" else "kernel"}
+
+
+@pytest.mark.parametrize("lists", ["neighbor 0 bin", "neighbor 0.3 bin; neigh_modify delay 10"])
+def test_meam_screens_by_the_lists_that_lammps_does(lists, write, monkeypatch, apart):
+    silicon = "diamond 5.43", 1, "meam; * * library.meam Si NULL Si", "meam"
+    monkeypatch.setitem(MATERIALS, "meam", silicon)
+    lines = "fix 1 all nve; mass * 28; velocity all scale 12000; timestep 0.002; run 60"
+    path = write("meam", f"{lists}; {lines}")
+    path.write_text(path.read_text().replace("0.5 -0.3 0.4", "0 0 0").replace("0.08", "0"))
+    results = apart(on_ranks.run, path, 2, 1, timesteps_per_step=30)
+    require_close(on_ranks.unbroken(path, 2), differential.joined(results))
+    assert "not_vectorised" not in results[-1]
 
 
 def trajectory(results):
@@ -323,8 +347,28 @@ def test_steps_do_not_decide_which_styles_are_vectorised(write):
     assert said(differential.joined(inline(path, steps=2))) == {"sw": "kernel"}
 
 
-@pytest.mark.parametrize("when", [0, 100])
-def test_a_kernel_that_differs_is_dropped(when, write, monkeypatch):
+def test_steps_do_not_decide_which_turns_of_a_loop_are_vectorised(write):
+    loop = "variable p index Si.sw GaN.sw; variable e index Si Ga; label a; pair_coeff * * $p $e; "
+    path = write("sw", f"fix 1 all nve; {loop}run 10; next p e; jump SELF a; run 10")
+    assert said(differential.joined(inline(path, steps=2))) == {"sw": "kernel"}
+
+
+PUSH = "group g id 1; fix 2 g addforce 3 3 3; min_style quickmin; timestep 0.02"
+
+
+@pytest.mark.parametrize(
+    ("shake", "lines", "is_early"),
+    [
+        ("0.08", "run 60", True),
+        ("0", "velocity all scale 50; run 60", False),
+        ("0", "velocity all scale 9000; timestep 0.004; run 7", True),
+        ("0", f"{PUSH}; minimize 0 0 9 999", True),
+        ("0", f"{PUSH}; minimize 0.5 0 60 999", True),
+    ],
+)
+def test_no_step_keeps_the_work_of_a_kernel_that_differs(
+    shake, lines, is_early, write, monkeypatch
+):
     """With a short cutoff it is right only in the perfect crystal."""
     make = making._make
 
@@ -335,11 +379,13 @@ def test_a_kernel_that_differs_is_dropped(when, write, monkeypatch):
         return structs.replace(binding, terms=[[short, *rest]]), code
 
     monkeypatch.setattr(making, "_make", spoilt)
-    path = write("tersoff/mod", "fix 1 all nve; run 110")
+    path = write("tersoff/mod", f"fix 1 all nve; velocity all scale 20; {lines}")
     path.write_text(path.read_text().replace("0.5 -0.3 0.4", "0 0 0"))
-    path.write_text(path.read_text().replace("0.08", "0" if when else "0.08"))
+    path.write_text(path.read_text().replace("0.08", shake))
     results = inline(path)
     failures = [each.get("not_vectorised") for each in results]
-    assert f"at timestep {when}," in failures[-1] and failures.count(None) == max(when // 10 - 1, 0)
-    if not when:
-        require_close(differential.unbroken(path), differential.joined(results), 1e-13)
+    assert "kernel of tersoff/mod at timestep" in failures[-1] and bool(failures[0]) == is_early
+    ours = differential.joined(results)
+    ours.files["log.lammps"] = re.sub(rb".* computes .*\n", b"", ours.files["log.lammps"])
+    require_close(differential.unbroken(path), ours, 1e-13 if is_early else 1e-8)
+    assert [*differential.ThisProcess().run(path, timesteps_per_step=10)][-1]["not_vectorised"]

@@ -131,7 +131,7 @@ def write_active_set(path, blocks, densities=1):
     return path.name
 
 
-def write_mtp(path, species):
+def write_mtp(path, species, order=None):
     """Its scalars are single moments, contractions of two, and products of those."""
     rng = np.random.default_rng(species)
     powers = [each for each in itertools.product(range(5), repeat=3) if sum(each) <= 4]
@@ -157,7 +157,7 @@ def write_mtp(path, species):
     lines += [f"species_count = {species}", "potential_tag = ", "radial_basis_type = RBChebyshev"]
     lines += ["\tmin_dist = 1.9", "\tmax_dist = 5", "\tradial_basis_size = 6"]
     lines += ["\tradial_funcs_count = 2", "\tradial_coeffs"]
-    for a, b in itertools.product(range(species), repeat=2):
+    for a, b in itertools.product(order or range(species), repeat=2):
         rows = rng.uniform(-0.1, 0.1, (2, 6))
         lines += [f"\t\t{a}-{b}", *(f"\t\t\t{braced(row)}" for row in rows)]
     lines += [

@@ -42,6 +42,7 @@ VARIANTS = {
     # This basis jumps at its cutoff, where LAMMPS's splines go wrong, so no pair may lie there.
     "jump": {"basis": "ChebLinear", "rcut": 3.3},
     "three densities": {"basis": "ChebExpCos", "form": "", "powers": (1, 0.5, 2)},
+    "attracting nuclei": {"core": "zbl", "prehc": -0.8},
     "linear": {"basis": "ChebExpCos", "core": "density", "powers": (1,), "prehc": 0},
     "four densities": {"basis": "ChebPow", "powers": (1, 0.75, 2, 0.25), "radparameters": [2]},
 }
@@ -274,8 +275,8 @@ def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
         (["Y", "Cu", "Y"], {"kind": "nep4", "degrees": (4, 2, 0)}),
         (NAMES, {"degrees": (6, 0, 0)}),
         (["O"], {"degrees": (2, 2, 1)}),
-        (NAMES, {"degrees": (4, 1, 1, 1, 1, 1, 1)}),
-        (NAMES, {"degrees": (3, 0, 1, 0, 1)}),
+        (NAMES, {"degrees": (4, 2, 1, 1, 1, 1, 1)}),
+        (NAMES, {"degrees": (3, 0, 1, 0, 1, 0)}),
         (NAMES, {"kind": "nep3_zbl"}),
         (["Y", "O"], {"kind": "nep5"}),
         (NAMES, {"zbl": "0 0", "cutoffs": "5 4 4.5 3 6 3.5"}),
@@ -465,8 +466,28 @@ def test_comments_in_any_encoding(tmp_path, file):
     assert "vectorised" in load(tmp_path, **keys).description
 
 
-def test_an_inner_cutoff_that_is_all_but_a_step(tmp_path, reference):
-    assert_agree(tmp_path, pace(tmp_path, ace(NAMES, rcut_in=1.0, dcut_in=1e-5)))
+@pytest.mark.parametrize("inner", [1.0, 1.8])
+def test_an_inner_cutoff_that_is_all_but_a_step(tmp_path, reference, inner):
+    assert_agree(tmp_path, pace(tmp_path, ace(NAMES, rcut_in=inner, dcut_in=1e-5)))
+
+
+def test_an_embedding_where_its_density_all_but_vanishes(tmp_path, reference):
+    model = ace(["Cu"], basis="ChebPow", core="density", form="", prehc=0, radparameters=[2])
+    keys = pace(tmp_path, model, ["Cu"])
+    pairs = [[x, 1, 6 * n + 1] for n in range(1, 21) for x in (1, 6 - 0.0005 * n)]
+    write_data(tmp_path / "in.data", np.array(pairs), [20, 20, 130], [1] * 40, [MASS])
+    assert_agree(tmp_path, keys, 1e-4)
+
+
+@pytest.mark.parametrize("order", [[1, 0], [2, 0, 1]])
+def test_mlip_3_puts_an_added_species_last_and_has_other_keys(tmp_path, reference, order):
+    keys, file = mlip(tmp_path, len(order), len(order)), tmp_path / "a.mtp"
+    write_mtp(file, len(order), order)
+    file.write_text(file.read_text().replace("_dist", "_val").replace("radial_basis_s", "basis_s"))
+    assert_agree(tmp_path, keys, 1e-9, has_stresses=False)
+    (tmp_path / "mlip.ini").write_text("mtp-filename a.mtp\n")
+    with pytest.raises(lockstep.ProgramError, match="MLIP 2 and 3 read unalike"):
+        load(tmp_path, **keys | {"pair_style": "mlip mlip.ini"})
 
 
 def test_mlip_2_names_its_potential_in_a_file_of_settings(tmp_path):
@@ -516,6 +537,9 @@ def test_they_need_no_lammps(tmp_path):
         ("nep.txt", "200 100", "200 100 2.5", "cutoff 5 4 200 100 2.5"),
         ("nep.txt", "l_max 4 2 1", "l_max 4 3 1", "l_max 4 3 1"),
         ("nep.txt", "l_max 4 2 1", "l_max 2 2 1 1 1", "l_max 2 2 1 1 1"),
+        ("nep.txt", "l_max 4 2 1", "l_max 4 1 0 0 1", "for 123, write 'l_max 4 2 0 0 1 0'"),
+        ("nep.txt", "l_max 4 2 1", "l_max 4 0 1 0 1", "1122 in GPUMD 5.3"),
+        ("a.mtp", "\t0-1\n", "\t0-9\n", "the labels 0-0 0-9"),
         ("nep.txt", "ANN 11 0", "ANN 11 5", "ann 11 5"),
         ("nep.txt", "ANN 11 0", "ANN 11 0\nsmooth_cutoff 2", "smooth_cutoff 2"),
         ("a.yaml", "nradmaxi", "novel: 1, nradmaxi", "the key novel"),

@@ -109,7 +109,8 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         description += f"\nWithout the dynamics{lacking} this fails, and it may in the run: "
         description += suspicion
     if kernels := replicas[0].kernels:
-        description = "\n".join(filter(None, [description, *kernels.notes()]))
+        notes = kernels.notes(any("compute stress/atom" in each.features for each in surveys))
+        description = "\n".join(filter(None, [description, *notes]))
     of_systems = [analysing.Analyses(survey, settings) for survey in surveys]
     analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)

@@ -148,6 +148,7 @@ class Live(Interpreter):
         """Does so many iterations if it can pause, or else all. Returns how many it has done."""
         run, begin = self.cursor.run, self.instance.timestep
         assert run is not None
+        self.stand_ins.check_at(begin + most if self.can_pause else run.last)
         self.run(most if self.can_pause else run.last - begin)
         self.look()
         if self.cursor.is_preparing:  # No atom counts as displaced yet.

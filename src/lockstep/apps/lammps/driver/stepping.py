@@ -76,11 +76,12 @@ class Stepper:
         self._ahead: list[float] | None = None
         self._pieces: list[Piece] = []  # Of the present step.
         self._first: Live | None = None  # While it takes step 0.
+        self._image: Image | None = None  # Of the instance, if the last step has made one.
 
     def restore(self, steps: int, saved: Mapping[str, Any]) -> dict[str, str]:
         """From the blocks of the last of so many steps. Returns values for the next to publish."""
         instance, replica = self._instance, self._replica
-        self._ahead, self._has_failed = None, False
+        self._ahead, self._image, self._has_failed = None, None, False
         if "state" not in saved:
             self._cursor = _without_image(instance, replica, steps, saved).cursor
         elif saved["state"] is None:
@@ -124,6 +125,7 @@ class Stepper:
         if self.has_edits and ramps.has_pair_thermostat(self._instance):
             self._cursor.past.note_pair_thermostat()
         if edits.take_on(self._cursor, replica.scripts):
+            self._image = None
             if (run := self._cursor.run) and run.cut_at is not None:
                 edits.check_cut(run, self._instance.timestep)
                 self._ahead = None
@@ -136,13 +138,37 @@ class Stepper:
         """Its blocks, with `PIECES` in place of those that publish files.
 
         An error of the script ends it. The step then has the last atoms that were seen.
+        If a kernel fails its check, LAMMPS's own code computes the whole step again.
         """
-        live = live_of(self._instance, self._cursor, self._replica)
+        instance, replica = self._instance, self._replica
+        live = live_of(instance, self._cursor, replica)
+        if not live.stand_ins.can_fail:
+            return self._try(live, step, before, wants_state, [])
+        pieces, cursor = instance.files.take_pieces(), msgpack.encode(self._cursor)
+        start = self._image or instance.save(files_read_later(live, replica))
+        blocks = self._try(live, step, before, wants_state, pieces)
+        if not (failure := live.stand_ins.failed_check()):
+            return blocks
+        instance.load(start)
+        self._cursor, self._has_failed = msgpack.decode(cursor, type=Cursor), False
+        self._ahead, self.failed_scripts = None, None
+        (live := live_of(instance, self._cursor, replica)).stand_ins.distrust(failure)
+        return self._try(live, step, before, wants_state, pieces)
+
+    def _try(
+        self,
+        live: Live,
+        step: int,
+        before: Mapping[str, Any],
+        wants_state: bool,
+        pieces: list[Piece],
+    ) -> dict[str, Any]:
+        self._image = None
         live.follows_atoms, live.wanted = not live.cursor.is_preparing, self._replica.per_atom
         live.may_be_kept, live.changes = wants_state, Changes.unpacked(live.cursor.unseen)
         last: Report = before.get("report") or Report(None, 0, {})
         live.seen = unseen = without_atoms(last.idle())
-        self._pieces, self._first = self.reopen_files(), None if step else live
+        self._pieces, self._first = self.reopen_files() + pieces, None if step else live
         try:
             blocks = self._take(live, step, self._pieces, wants_state)
         except ProgramError as error:
@@ -220,6 +246,7 @@ class Stepper:
         blocks |= {} if starts is None or self._cursor.is_preparing else {FIRST_BOX: box}
         if wants_state:
             blocks |= bookmark.blocks(self._ahead)
+        self._image = bookmark.image if live.stand_ins.can_fail else None
         if live.status:
             blocks["report"].values[QUIT] = live.status
             self.failed_scripts = self._cursor.past.edition
@@ -250,6 +277,11 @@ class _Bookmark:
         return live.instance.save(files_read_later(live, self._replica)), msgpack.encode(
             live.cursor
         )
+
+    @property
+    def image(self) -> Image | None:
+        """If it has been copied."""
+        return self._saved[0] if "_saved" in vars(self) else None
 
     def cursor(self) -> Cursor:
         return msgpack.decode(self._saved[1], type=Cursor) if self._is_away else self._live.cursor
@@ -386,6 +418,7 @@ def _run_one_step(live: Live, replica: Replica, ahead: list[float] | None) -> No
             live.cursor.is_preparing = False
             # Starts replace an earlier system's origins. Without any, those must be dropped.
             live.changes = Changes(np.empty((2, 0), np.int64) if live.starts is None else None)
+        live.stand_ins.check_at(min(begin + replica.timesteps_per_step, run.end))
         with newcomers.watched(live.instance, live.features, replica.follows_atoms) as watch:
             if ahead:
                 _check_ahead(live, run, ahead)

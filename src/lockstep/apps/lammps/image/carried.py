@@ -61,6 +61,9 @@ class Carried:
         if name not in self:
             self._open_next(name, file, None).construct()
 
+    def has(self, name: str, function: str) -> bool:
+        return hasattr(self._open[name].original, function)
+
     def address_of(self, name: str, function: str) -> int:
         _, original, copy, _ = self._open[name]
         return address_of(copy.function(getattr(original, function)))

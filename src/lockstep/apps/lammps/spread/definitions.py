@@ -92,6 +92,7 @@ class Definitions:
                 raise Unfit("md has no dynamic groups")
             case ["pair_style", *style]:
                 self.potential = Potential(line, style, self.potential or self._restored)
+                vocabulary.halves_virials = {"mlip", "nep"}.isdisjoint(style)
             case ["read_data", file, *rest] if self.potential:
                 self.potential.read_coefficients(self.instance.files.find(file) or Path(file), rest)
             case ["pair_coeff", *rest] if self.potential:

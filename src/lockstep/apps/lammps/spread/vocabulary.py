@@ -62,6 +62,7 @@ class Vocabulary:
         self.reductions: list[Reduction] = []  # Of the latest run.
         self.forcing: list[Defined] = []  # The fixes that changed its forces.
         self.lammps: Any = None
+        self.halves_virials = True  # The pair style shares a bond's virial as md does.
         self.faces: Faces  # From the first run on.
         self.late: set[str] = set()  # Groups that follow from where a run has left the atoms.
         self.reset: dict[str, Formula] = {}  # What commands have set anew since the last run.
@@ -213,6 +214,8 @@ class Vocabulary:
             case Defined(group, "stress/atom", ["NULL", *terms]), [at] if at in "123456":
                 if " ".join(terms) not in _STRESSES:
                     raise Unknown(f"{name} with these keywords")
+                if not self.halves_virials:
+                    raise Unknown(f"{name} as this pair style does")
                 value = f"{_STRESSES[' '.join(terms)]}.{_TENSOR[int(at) - 1]}"
             case _:
                 return self._lookup(name, arguments)

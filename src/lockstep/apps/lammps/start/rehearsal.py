@@ -340,6 +340,8 @@ class _Rehearsal(Miniature):
         with blamed_on(run.line):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
+            else:
+                self._attempt(self.stand_ins.begin_run, depends=True, undo=False)
             survey.defined |= per_atom.named_in(self.lammps)
             survey.may_tilt |= any(atoms.read_box(self.lammps).tilts)
             self._write_restarts(run)

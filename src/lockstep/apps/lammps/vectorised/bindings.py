@@ -15,6 +15,10 @@ CHARGED = ("buck/coul/long", "lj/charmm/coul/long", "lj/cut/coul/long")
 STYLES = (*EAM, "meam", "snap", "sw", "tersoff", "tersoff/mod", "tersoff/mod/c", "vashishta", "zbl")
 
 _UNFORESEEN = "arguments that the rehearsal has not met"
+_NO_STRESSES = (
+    "As in plain LAMMPS, MLIP 3 adds nothing to `compute stress/atom`, so a heat flux lacks its "
+    "virial part. With MLIP 2's `pair_style mlip mlip.ini` it has it"
+)
 
 
 class Style(NamedTuple):
@@ -77,7 +81,7 @@ class Catalogue(Struct):
         found = self.bindings.get(key, _UNFORESEEN)
         return found if isinstance(found, str) else (found, self.libraries[found.library])
 
-    def notes(self) -> list[str]:
+    def notes(self, takes_stresses: bool) -> list[str]:
         """For the start of a run."""
         found = [(Style.read(key).name, each) for key, each in self.bindings.items()]
         names = dict.fromkeys(name for name, each in found if isinstance(each, Binding))
@@ -85,5 +89,7 @@ class Catalogue(Struct):
         left = dict.fromkeys((name, why) for name, why in found if isinstance(why, str))
         notes = [f"Lockstep's kernels compute {', '.join(names)}"] * bool(names)
         notes += [f"LAMMPS's own code computes {name}, because of {why}" for name, why in left]
+        options = (word for key in self.bindings for word in Style.read(key).options)
+        notes += [_NO_STRESSES] * (takes_stresses and any("load_from=" in e for e in options))
         lacking = f"LAMMPS's own, slower code computes the forces: {self.lacking}"
         return notes + [lacking] * bool(self.lacking)

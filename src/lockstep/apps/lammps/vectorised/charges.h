@@ -115,7 +115,9 @@ class Charges {
   static V fma(V a, V b, V c) { return _mm256_fmadd_pd(a, b, c); }
   static V below(V a, V b) { return _mm256_cmp_pd(a, b, _CMP_LT_OQ); }
   static double sum(V a) { return (a[0] + a[1]) + (a[2] + a[3]); }
-  static V halves(const double *low, const double *high) { return _mm256_loadu2_m128d(high, low); }
+  static V halves(const double *low, const double *high) {  // GCC 9 lacks `_mm256_loadu2_m128d`.
+    return _mm256_insertf128_pd(_mm256_castpd128_pd256(_mm_loadu_pd(low)), _mm_loadu_pd(high), 1);
+  }
 
   // Four rows of four numbers, as their columns.
   static Quartet columns(const double *a, const double *b, const double *c, const double *d) {

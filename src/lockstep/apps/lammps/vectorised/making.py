@@ -55,7 +55,7 @@ class Maker:
                     raise ProgramError("the kernels need a processor with AVX2")
                 made.plugin = libraries.plugin(self._instance.lammps)
             except ProgramError as error:
-                made.lacking = str(error).splitlines()[0]
+                made.lacking = " ".join(str(error).split())
         return made.plugin
 
     def note_files(self, paths: Mapping[str, Path]) -> None:
@@ -113,7 +113,8 @@ def _make(style: Style, paths: dict[str, Path]) -> tuple[Binding, bytes]:
 def _for_all_types(name: str, lines: list[list[str]], types: int) -> list[list[str]]:
     """Within a hybrid it may lack some. They get another's numbers, and LAMMPS never lists them."""
     if name in _BY_PAIRS:
-        return [[str(kind), str(kind), *lines[-1][2:]] for kind in range(1, types + 1)] + lines
+        words = lines[-1][2:3] * 2 if name == "zbl" else lines[-1][2:]  # One type has one charge.
+        return [[str(kind), str(kind), *words] for kind in range(1, types + 1)] + lines
     words, labels = lines[-1][:-types], lines[-1][-types:]
     known = next((each for each in labels if each != "NULL"), "NULL")
     return [[*words, *(known if each == "NULL" else each for each in labels)]]
@@ -134,7 +135,7 @@ def _learned(style: Style, paths: dict[str, Path]) -> tuple[Binding, bytes]:
         text = re.sub(r"(?m)(?<=^mtp-filename)\s+(\S+)", lambda at: f" {placed(at[1])}", text)
         path.write_text(text, "latin-1")
     options, words = ([*map(placed, each)] for each in (style.options, style.coefficients[-1][2:]))
-    terms = learned.read(style.name, options, words, style.types).terms
+    terms = learned.read(style.name, options, words, style.types, is_in_a_script=True).terms
     shapes = dict.fromkeys(terms.shapes)
     called = {bond_code.address_of(each): bond_code.kernel_for(each) for each in shapes}
     tolerance = _SPLINES_TOLERANCE if style.name == "pace" else _TOLERANCE

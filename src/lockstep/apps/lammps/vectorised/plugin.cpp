@@ -203,10 +203,6 @@ void subclass(Pair *pair, LAMMPS *lmp, const std::string &name, bool is_stock) {
     void *found = stock(p, &Pair::extract_peratom, name, columns);
     return noting_intrusion(p, name, p), found;  // It has no array before its first call.
   });
-  replace(&Pair::swap_eam, [](Pair *p, double *slopes, double **before) {  // By `pair_write`.
-    stand_in_of(p).is_stock_stale = false;
-    stock(p, &Pair::swap_eam, slopes, before);
-  });
   replace(&Pair::single, [](Pair *p, int i, int j, int a, int b, double square, double coulomb, double lj, double &push) {
     if (StandIn &own = stand_in_of(p); own.is_stock_stale && own.kernels.is_embedding)
       own.lmp->error->one(HERE, "A command reads EAM's densities: set vectorised = false");
@@ -307,13 +303,18 @@ EXPORTED void lockstep_decline(const char *why) { chosen->status = StandIn::DECL
 
 // Why, if it has failed.
 EXPORTED const char *lockstep_end_run() try {
-  return settle_stresses(), nullptr;
+  for (StandIn *each : stand_ins) each->end_run();
+  return nullptr;
 } catch (const std::exception &error) {
   return (answer = error.what()).c_str();
 }
 
-EXPORTED const char *lockstep_failed_check() {
-  for (const StandIn *each : stand_ins)
-    if (!each->failure.empty()) return (answer = each->name + ": " + each->failure).c_str();
-  return nullptr;
+EXPORTED const char *lockstep_failed_check() { return *failure ? failure : nullptr; }
+
+// The plugin in an image of 0.10.0 lacks these two.
+
+EXPORTED void lockstep_check_at(Word timestep) {
+  for (StandIn *each : stand_ins) each->due_at = timestep;
 }
+
+EXPORTED void lockstep_distrust(const char *why) { snprintf(failure, sizeof failure, "%s", why); }

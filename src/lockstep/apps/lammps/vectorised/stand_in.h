@@ -16,13 +16,16 @@
 #include "kernels.h"
 #include "modify.h"
 #include "neighbor.h"
+#include "screening.h"
 #include "update.h"
 
 #define HERE "Lockstep", 1
 
 struct Open : Pair {  // Only to reach what is protected.
-  using Pair::ev_init, Pair::offset_flag, Pair::num_tally_compute, Pair::vflag_fdotr, Pair::virial_fdotr_compute;
+  using Pair::ev_init, Pair::maxeatom, Pair::offset_flag, Pair::num_tally_compute, Pair::vflag_fdotr, Pair::virial_fdotr_compute;
 };
+
+inline char failure[300];  // Of a check. From then on, LAMMPS's code computes every style that it has.
 
 struct StandIn {
   LAMMPS *lmp;
@@ -40,7 +43,7 @@ struct StandIn {
 
   std::string intrusion;  // Something has the address of the stock style's data, for good.
   std::string obstacle;   // In this run.
-  std::string failure;    // Of a check.
+  bigint due_at = -1;     // The step's last timestep, until it has been checked.
   bool may_defer = false, is_stock_stale = false;
 
   bool is(const char *start) const { return name.rfind(start, 0) == 0; }
@@ -51,7 +54,7 @@ struct StandIn {
   }
 
   void begin_run() {
-    kernels.needs_listing = needs_coefficients = true, owes_stress = false;
+    kernels.needs_listing = needs_coefficients = true, owes_stress = false, builds = -1;
     if (calls > checked + CALLS_BETWEEN_RUNS) due = calls;
     obstacle = find_obstacle();
     if (!stock_compute && !obstacle.empty()) lmp->error->all(HERE, "Pair style " + name + " does not work with " + obstacle);
@@ -60,7 +63,9 @@ struct StandIn {
   void compute(int eflag, int vflag) {
     const Neighbor *neighbor = lmp->neighbor;
     if (lmp->update->ntimestep == owed_at && !(vflag & VIRIAL_ATOM)) settle_stress();
-    kernels.needs_listing |= std::exchange(builds, neighbor->ncalls) != neighbor->ncalls || !neighbor->ago;
+    const bool has_new_lists = std::exchange(builds, neighbor->ncalls) != neighbor->ncalls;
+    kernels.needs_listing |= has_new_lists || !neighbor->ago;
+    if (has_new_lists && is("meam")) screening.note_listing(lmp->atom);
     owes_stress = false;
     if (!is_in_use()) return is_stock_stale = false, stock_compute(pair, eflag, vflag);
 
@@ -91,6 +96,12 @@ struct StandIn {
     for (size_t at = 0; whole != pair && at < 2 * owed.size(); at++) whole->vatom[0][at] += pair->vatom[0][at];
   }
 
+  // `pair_write` takes EAM's densities from the last call of its own code.
+  void end_run() {
+    settle_stress();
+    if (is_stock_stale && kernels.is_embedding) tally_by_stock(0, 0);
+  }
+
   void say(const std::string &why) {
     const std::string who = why.empty() ? "Lockstep's kernel" : "LAMMPS's own code";
     const std::string text = who + " computes " + name + (why.empty() ? "" : ", because of " + why) + "\n";
@@ -99,13 +110,15 @@ struct StandIn {
   }
 
  private:
-  // The stock style checks the first call, the hundredth, the thousandth, and then every 10,000th.
+  // The stock style checks the end of each step and minimisation. It also checks the first call, the
+  // hundredth, the thousandth, and then every 10,000th.
   static constexpr bigint FIRST_GAP = 100, GAP_MAX = 10000, CALLS_BETWEEN_RUNS = 100;
-  bigint calls = 0, due = 0, checked = 0, builds = -1, owed_at = -1;
+  bigint calls = 0, due = 0, checked = 0, checked_at = -1, builds = -1, owed_at = -1;
   bool needs_coefficients = true, owes_stress = false, has_warned = false;
   std::vector<double> owed;  // The positions.
   double owed_lj[4], owed_coulomb[4];  // Bonded pairs' weights, which a hybrid sets only for a part's call.
   std::string said;
+  Screening screening;
 
   // ZBL's kernel takes half of each pair of a full list, and LAMMPS gives it a half list.
   bool is_halved() const { return is("zbl"); }
@@ -136,6 +149,8 @@ struct StandIn {
 
   std::string find_obstacle() const {
     if (!lmp->force->newton_pair) return "newton off";
+    if (!stock_compute && is("nep") && !lmp->modify->get_compute_by_style("^heat/flux").empty())
+      return "compute heat/flux, which needs the centroid stress of NEP's own plugin";
     if (charges.form && !pair->ncoultablebits) return "pair_modify table 0";
     if (charges.form && strcmp(lmp->update->integrate_style, "verlet")) return lmp->update->integrate_style;
     if (is("meam") && lmp->atom->molecular && lmp->atom->nbondtypes) return "bonds";
@@ -157,14 +172,26 @@ struct StandIn {
       return true;
     }
     if (status != BOUND) return false;
-    for (const std::string *why : {&failure, &intrusion, &obstacle})
+    if (*failure) return say(failure), false;
+    for (const std::string *why : {&intrusion, &obstacle})
       if (!why->empty()) return say(*why), false;
     if (pair->num_tally_compute) return say("a tally compute"), false;
     if (is("meam") && lacks_pairs()) return say("excluded pairs"), false;
-    if (calls++ < due) return true;
-    checked = calls, due = std::clamp(10 * (calls - 1), FIRST_GAP, calls - 1 + GAP_MAX);
+    if (is("meam") && anywhere(screening.is_one_sided(lmp, pair, kernels.cutoff))) return false;
+    const bool is_counted = calls++ >= due;
+    if (!is_counted && !is_at_an_end()) return true;
+    if (is_counted) due = std::clamp(10 * (calls - 1), FIRST_GAP, calls - 1 + GAP_MAX);
+    checked = calls, checked_at = lmp->update->ntimestep;
+    if (checked_at == due_at) due_at = -1;
     check();
-    return say(failure), failure.empty();
+    return say(failure), !*failure;
+  }
+
+  bool is_at_an_end() const {
+    const Update &u = *lmp->update;
+    const bool has_converged = u.nsteps != u.laststep - u.firststep;
+    const bool ends_search = u.whichflag == 2 && (has_converged || u.ntimestep == u.laststep);
+    return u.ntimestep == due_at || (ends_search && u.ntimestep != checked_at);
   }
 
   // Atom by atom. It changes nothing that a later timestep depends on.
@@ -173,12 +200,15 @@ struct StandIn {
     evaluate(WITH_ENERGIES);
     const size_t all = kernels.all;
     std::vector<double> theirs(3 * all), both(8 * all + 8);  // Forces and energy, and their differences.
+    // A fix may call for forces between a timestep's tally of energies and the dump that reads it.
+    const std::vector<double> energies(pair->eatom, pair->eatom + std::min<size_t>(all, pair->maxeatom));
     tally_by_stock(ENERGY_ATOM, 0, theirs.data());
     for (size_t i = 0; i < all; i++)
       for (int k = 0; k <= ENERGY; k++) {
         both[8 * i + k] = k < ENERGY ? theirs[3 * i + k] : pair->eatom[i];
         both[8 * i + 4 + k] = factor() * kernels.out[kernels.width * i + k] - both[8 * i + k];
       }
+    std::copy(energies.begin(), energies.end(), pair->eatom);
     for (int first : {0, 3, 6}) kernels.collect(lmp, pair, {&both[first], 8, std::min(3, 8 - first)});
     double own[4] = {}, most[4], total = 0;  // The largest force and energy, and then differences.
     for (size_t at = 0; at < 8 * size_t(atom->nlocal); at++) {
@@ -192,11 +222,9 @@ struct StandIn {
       most[3] = std::abs(most[3]) / std::max<bigint>(1, atom->natoms);
     }
     const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length);
-    if (!std::isfinite(most[0] + most[1]) || (most[2] <= allowed && most[3] <= allowed * length)) return;
-    char text[200];
-    snprintf(text, sizeof text, "a difference from the kernel at timestep %lld, by %.2g in a force and %.2g in an energy",
-             (long long)lmp->update->ntimestep, most[2], most[3]);
-    failure = text;
+    if (std::isfinite(allowed) && most[2] <= allowed && most[3] <= allowed * length) return;
+    snprintf(failure, sizeof failure, "a difference from the kernel of %s at timestep %lld, by %.2g in a force and %.2g in an energy",
+             name.c_str(), (long long)lmp->update->ntimestep, most[2], most[3]);
   }
 
   // Only for the values of single atoms. The forces go to `forces`, or nowhere.

@@ -44,6 +44,7 @@ class StandIns:
     def __init__(self, instance: image.Instance, source: Source | None) -> None:
         """Without a source, all is left to LAMMPS."""
         self._instance, self._source = instance, source
+        self._distrust: str | None = None
 
     @property
     def _is_there(self) -> bool:
@@ -60,6 +61,7 @@ class StandIns:
             if ranks.anywhere(not ((code := ranks.broadcast(code)) and image.has_avx2())):
                 return
             self._instance.carried.add(_PLUGIN, code)
+            self.distrust(self._distrust)
         lammps = self._instance.lammps.lmp
         if has_grid:
             self._instance.transform_by(self._call("fourier", lammps))
@@ -101,6 +103,23 @@ class StandIns:
     def failed_check(self) -> str | None:
         """Of a kernel that has differed from the stock style, and is no longer used."""
         return self._text("failed_check") if self._is_there else None
+
+    @property
+    def can_fail(self) -> bool:
+        """Whether a check may yet fail, in a plugin that can be told to `distrust` its kernels."""
+        if not self._is_there:
+            return self._source is not None and bool(self._source.get_plugin([]))
+        return self._instance.carried.has(_PLUGIN, "lockstep_distrust") and not self.failed_check()
+
+    def check_at(self, timestep: int) -> None:
+        if self._is_there and self.can_fail:
+            self._call("check_at", timestep)
+
+    def distrust(self, failure: str | None) -> None:
+        """From now on, as if that check had failed already."""
+        self._distrust = failure
+        if failure and self._is_there:
+            self._call("distrust", os.fsencode(failure))
 
     def _digests(self, words: list[str]) -> dict[str, str]:
         assert self._source is not None

@@ -148,7 +148,9 @@ def _bond(given: Mapping[str, Any]) -> Bond:
     refuse_others(given, _BOND_KEYS)
     numbers = [given["rcut"], given["radparameters"][0], given["dcut"]]
     numbers += [given.get("rcut_in", 0), given.get("dcut_in", 0)]
-    core = np.abs(_finite([given["prehc"], given["lambdahc"]])).tolist()
+    core = _finite([given["prehc"], given["lambdahc"]]).tolist()
+    if given.get("inner_cutoff_type") != "zbl":  # There it is a plain factor.
+        core = [*map(abs, core)]
     bond = Bond(
         family, terms_for(family, int(given["nradbasemax"])), *_finite(numbers).tolist(), *core
     )

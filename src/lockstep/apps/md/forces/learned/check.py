@@ -16,6 +16,7 @@ from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 _NEIGHBOURS = 8
 _STEP = 1e-6  # Of the finite differences, which leave errors far below the tolerance.
 _WIDTH_MIN = 5e-3  # A narrower switch is too steep for those.
+_MARGIN = 0.01  # Of the span between the two cutoffs, at either of which the energy may jump.
 _ENERGY_TOLERANCE, _FORCE_TOLERANCE = 1e-9, 1e-5
 
 
@@ -30,7 +31,7 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None], fact
         bonds = [model.bonds(centre, other)[0] for other in others]
         cutoffs = terms.cutoffs[kind, types]
         inner = np.maximum([each.inner for each in bonds], 0.35 * cutoffs)
-        lengths = inner + (cutoffs - inner) * drawn[:, 0]
+        lengths = inner + (cutoffs - inner) * (_MARGIN + (1 - 2 * _MARGIN) * drawn[:, 0])
         if is_close:
             switched, is_smooth = (
                 bonds[0].inner - bonds[0].inner_width / 3,

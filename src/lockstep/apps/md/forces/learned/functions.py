@@ -167,8 +167,8 @@ def embed(density: Any, element: Reals, at: int) -> tuple[Any, Any]:
     else:
         size = simd.maximum(size, 1e-100)
         scaled, power = simd.minimum(size / LINEAR_BELOW, 4.0), _power(size, m)
-        cube = scaled * scaled * scaled
-        line, gap = simd.where_less(scaled, 4.0, exp(0 - cube * scaled)), one * size - power
+        square = scaled * scaled
+        line, gap = simd.where_less(scaled, 4.0, exp(0 - square * scaled)), one * size - power
         value = (1 - line) * power + line * one * size
-        slope = (1 - line) * m * power / size + line * (one - gap * cube * (4 / LINEAR_BELOW))
+        slope = (1 - line) * m * power / size + line * (one - gap * square * (3 / LINEAR_BELOW))
     return simd.if_less(density, 0.0, 0 - value, value) * factor, slope * factor

@@ -156,18 +156,18 @@ def _repulsion(kept: Reals, size: int, edges: Any, bonds: Reals, core: int) -> A
 
 @called
 def _add_stresses(
-    table: Indices, rows: int, kept: Reals, size: int, out: Reals, rounder: float
+    table: Indices, rows: int, kept: Reals, size: int, out: Reals, rounder: float, element: Reals
 ) -> None:
-    """Each of a bond's two atoms gets half of its virial."""
     zero, width = simd.doubles(0.0), out.shape[1]
     for row in range(rows):
-        half = 0.5 * get(kept, row * size + lanes.R)
-        x, y, z = lanes.scaled(lanes.get_three(kept, row * size + lanes.UNIT), half)
         fx, fy, fz = lanes.get_three(kept, row * size + lanes.FORCE)
-        xx, yy = x * fx + rounder - rounder, y * fy + rounder - rounder
-        zz, xy = z * fz + rounder - rounder, x * fy + rounder - rounder
-        xz, yz = x * fz + rounder - rounder, y * fz + rounder - rounder
-        for at in (0, (row + 1) * WIDTH):
+        for end in range(2):
+            at, arm = end * (row + 1) * WIDTH, get(kept, row * size + lanes.R)
+            arm = arm * element[layout.OWN_SHARE + end]
+            x, y, z = lanes.scaled(lanes.get_three(kept, row * size + lanes.UNIT), arm)
+            xx, yy = x * fx + rounder - rounder, y * fy + rounder - rounder
+            zz, xy = z * fz + rounder - rounder, x * fy + rounder - rounder
+            xz, yz = x * fz + rounder - rounder, y * fz + rounder - rounder
             simd.add_to_rows(out, TALLY, width, table, at, 0, 0, xx, yy, zz, xy)
             simd.add_to_rows(out, TALLY + 4, width, table, at, 0, 0, xz, yz, zero, zero)
 
@@ -266,4 +266,4 @@ def add(
                 put(kept, row * size + lanes.ENERGY, simd.doubles(0.0))
             lanes.end(heads, table, 0, kept, size, energy, out, rounder)
             if out.shape[1] > FULL_TALLY:
-                _add_stresses(table, signed(edges[types]), kept, size, out, rounder)
+                _add_stresses(table, signed(edges[types]), kept, size, out, rounder, elements[kind])

@@ -17,8 +17,9 @@ BOND = SCREENING + 8
 CODE, FIRST_SUM, FIRST_WEIGHT = range(3)
 
 # Numbers for each type. Four follow for each density: a factor, a power and two constants.
-# If it gives a grade, it has some invariants.
-CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, FACTOR, INVARIANTS, EMBEDDINGS = range(8)
+# If it gives a grade, it has some invariants. The shares are those of `Shares`.
+CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, FACTOR, OWN_SHARE, OTHER_SHARE = range(8)
+INVARIANTS, EMBEDDINGS = range(8, 10)
 
 # Whole numbers for each type. An atom's values lie in one array: `ONES` ones, the other sums over
 # bonds, the nodes' targets, room for the results and a network, and then the energy's fall with

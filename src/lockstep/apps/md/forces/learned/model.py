@@ -47,6 +47,16 @@ class Core(enum.IntEnum):
     """The screened nuclear repulsion beside the polynomial, up to the inner cutoff."""
 
 
+class Shares(NamedTuple):
+    """Of a bond's virial: in the stress of the atom whose energy it is, and in its neighbour's."""
+
+    own: float = 0.5
+    other: float = 0.5
+
+
+HALVES = Shares()
+
+
 class Bond(NamedTuple):
     family: Family
     terms: int

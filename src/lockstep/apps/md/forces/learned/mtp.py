@@ -5,6 +5,7 @@ Each Cartesian moment is a sum of harmonic ones, of which there are fewer to add
 
 import collections
 import functools
+import itertools
 import re
 from pathlib import Path
 from typing import Any
@@ -23,13 +24,14 @@ _KEYS = (
     "alpha_index_basic_count alpha_index_basic alpha_index_times_count alpha_index_times "
     "alpha_scalar_moments alpha_moment_mapping species_coeffs moment_coeffs"
 )
+_OF_MLIP_3 = {"min_val": "min_dist", "max_val": "max_dist", "basis_size": "radial_basis_size"}
 _END = "#MVS"  # What follows serves active learning.
 
 
 class Mtp:
     core = Core.DENSITY
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_for_mlip_2: bool = False) -> None:
         text = texts.read(path).partition(_END)[0]
         if text.count("{") > text.count("}"):
             texts.refuse_cut(path, "lacks a closing brace")
@@ -47,10 +49,11 @@ class Mtp:
         kinds, terms = count("species_count"), count("radial_basis_size")
         cutoff, least = (float(numbers(key, float)) for key in ("max_dist", "min_dist"))
         self._bond = Bond(Family.MOMENT, terms, cutoff, least)
-        constants = numbers("species_coeffs", float, kinds).tolist()
-        self.elements = [Element(str(kind), each) for kind, each in enumerate(constants)]
         _, *blocks = re.split(r"(?m)^\s*(\d+-\d+)\s*$", given["radial_coeffs"])
         given |= dict(zip(blocks[::2], blocks[1::2], strict=True))
+        species = _species(blocks[::2], kinds, is_for_mlip_2)
+        constants = sorted(zip(species, numbers("species_coeffs", float, kinds), strict=True))
+        self.elements = [Element(str(kind), float(each)) for kind, each in constants]
         shape = count("radial_funcs_count"), terms
         self._radials = numbers("scaling", float) * np.array(
             [[numbers(f"{a}-{b}", float, *shape) for b in range(kinds)] for a in range(kinds)]
@@ -119,9 +122,21 @@ class Mtp:
         return float(learned + self.elements[centre].constant)
 
 
+def _species(labels: list[str], count: int, is_for_mlip_2: bool) -> list[int]:
+    """In the file's order. MLIP 3 puts a new one last, and MLIP 2 ignores the labels."""
+    species = [int(each.partition("-")[2]) for each in labels[:count]]
+    pairs = [f"{a}-{b}" for a, b in itertools.product(species, repeat=2)]
+    if labels != pairs or sorted(species) != [*range(count)]:
+        raise Unsupported(f"radial_coeffs with the labels {' '.join(labels)}")
+    if is_for_mlip_2 and species != sorted(species):
+        raise Unsupported("species out of order, which MLIP 2 and 3 read unalike (use load_from=)")
+    return species
+
+
 def _entries(text: str) -> dict[str, str]:
     _, *parts = re.split(r"(?m)^[ \t]*([A-Za-z_]\w*)[ \t]*=?", text)
-    keys, values = parts[::2], [each.strip() for each in parts[1::2]]
+    keys = [_OF_MLIP_3.get(each, each) for each in parts[::2]]
+    values = [each.strip() for each in parts[1::2]]
     given = dict(zip(keys[1:], values[1:], strict=True))
     if keys[:1] != ["MTP"]:
         raise Unsupported("a potential that is not an MTP")

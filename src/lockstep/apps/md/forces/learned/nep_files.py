@@ -144,6 +144,14 @@ def _invariants(text: _Text) -> list[tuple[int, ...]]:
         2 <= len(flags) <= len(_FURTHER) and {*flags[1:]} <= {0, 1} and flags[0] in (0, 1, 2)
     )
     text.require("l_max", are_flags and top in range(max([1, *map(max, further)]), 9))
+    # GPUMD 5.3 always writes four flags, none of them 2, and its last is for the invariant 1122.
+    if text.lengths is None and flags[0] < 2 and flags[3:4] == [1] and (flags[0] or not flags[4:]):
+        later = [top, 2 * flags[0], *flags[1:4], *(flags[4:] or [0])]
+        words = " ".join(f"{each:g}" for each in later)
+        raise Unsupported(
+            "a fifth number of l_max that means the invariant 1122 in GPUMD 5.3, and 123 later "
+            f"(for 123, write 'l_max {words}')"
+        )
     return [(degree, degree) for degree in range(1, int(top) + 1)] + further
 
 

@@ -118,6 +118,6 @@ def _embedding(x: float, m: float, is_shifted: bool) -> float:
         fall = math.exp(-size)
         value = (m ** (1 / (1 - m)) * fall + size) ** m - m ** (m / (1 - m)) * fall
     else:
-        line = math.exp(-(min(1e6 * size, 10) ** 4))
+        line = math.exp(-(min(1e6 * size, 10) ** 3))
         value = (1 - line) * size**m + line * size * 1e6 ** (1 - m)
     return float(-value if x < 0 else value)

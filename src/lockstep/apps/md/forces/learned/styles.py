@@ -18,7 +18,7 @@ from lockstep.apps.md.forces.learned import ace_files, b_basis, texts
 from lockstep.apps.md.forces.learned.ace import Ace
 from lockstep.apps.md.forces.learned.check import check
 from lockstep.apps.md.forces.learned.grades import Grades
-from lockstep.apps.md.forces.learned.model import Model, Unsupported
+from lockstep.apps.md.forces.learned.model import HALVES, Model, Shares, Unsupported
 from lockstep.apps.md.forces.learned.mtp import Mtp
 from lockstep.apps.md.forces.learned.nep import Nep
 from lockstep.apps.md.forces.learned.tables import Expansion
@@ -56,18 +56,26 @@ class _Read(NamedTuple):
     of_types: list[int | None]
     files: dict[str, Path]
     grades: Model | None = None
+    shares: Shares = HALVES  # In the style's own code.
 
 
-def read(name: str, options: list[str], words: list[str], types: int, factor: float = 1.0) -> Part:
+def read(
+    name: str,
+    options: list[str],
+    words: list[str],
+    types: int,
+    factor: float = 1.0,
+    is_in_a_script: bool = False,
+) -> Part:
     """Given what follows its name in `pair_style`, and `* *` in `pair_coeff`."""
     reader = {"pace": _pace, "pace/extrapolation": _with_grades, "mlip": _mlip, "nep": _nep}[name]
-    model, of_types, files, grades = reader(options, words, types)
+    model, of_types, files, grades, shares = reader(options, words, types)
     if {*of_types} == {None}:
         raise ProgramError(f"pair_coeff gives {name} no element")
 
     def laid_out(model: Model) -> Expansion:
         with _reading([*files][-1]):
-            terms = Expansion(model, of_types, factor)
+            terms = Expansion(model, of_types, factor, shares if is_in_a_script else HALVES)
         check(terms, model, of_types, factor)
         return terms
 
@@ -159,7 +167,7 @@ def _with_grades(options: list[str], words: list[str], types: int) -> _Read:
 def _nep(options: list[str], words: list[str], types: int) -> _Read:
     if options:
         raise Unsupported(f"nep {' '.join(options)} (name the file and the elements in pair_coeff)")
-    return _by_element(Nep, words, types)
+    return _by_element(Nep, words, types)._replace(shares=Shares(0, 1))
 
 
 def _by_element(reader: Callable[[Path], Model], words: list[str], types: int) -> _Read:
@@ -179,7 +187,7 @@ def _mlip(options: list[str], words: list[str], types: int) -> _Read:
     if words or len(options) != 1 or re.match(r"(?!load_from=)\w+=", options[0]):
         raise Unsupported(f"mlip {' '.join(options + words)}")
     file, files = options[0].removeprefix("load_from="), {}
-    if file == options[0]:
+    if is_mlip_2 := file == options[0]:
         text, files[file] = _read(texts.read, file)
         settings = dict(re.findall(r"(?m)^[ \t]*([^\s=#]+)[ \t=]*([^\s#]*)", text))
         file = settings.pop("mtp-filename", "")
@@ -189,10 +197,10 @@ def _mlip(options: list[str], words: list[str], types: int) -> _Read:
                 raise Unsupported(f"{key} {value} in {options[0]}")
         if not file:
             raise Unsupported(f"{options[0]} without mtp-filename")
-    model, files[file] = _read(Mtp, file)
+    model, files[file] = _read(functools.partial(Mtp, is_for_mlip_2=is_mlip_2), file)
     if types > len(model.elements):
         raise ProgramError(f"there are {types} types, but {file} has {len(model.elements)} species")
-    return _Read(model, [*range(types)], files)
+    return _Read(model, [*range(types)], files, shares=Shares(is_mlip_2, 0))  # MLIP 3 has none.
 
 
 def _read(reader: Callable[[Path], _T], file: str) -> tuple[_T, Path]:

@@ -18,10 +18,12 @@ from lockstep.apps.md.forces.learned.bond_code import Shape
 from lockstep.apps.md.forces.learned.model import (
     COULOMB,
     EVERY,
+    HALVES,
     Core,
     Element,
     Family,
     Model,
+    Shares,
 )
 from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Variable
 from lockstep.apps.md.forces.vectorised import zbl
@@ -37,7 +39,13 @@ _ROWS_PER_REDUCED_ORDER = 4  # With fewer, mixing each order back costs what the
 class Expansion:
     """A model's `lanes.Terms`, given each type's element, or None where it has none."""
 
-    def __init__(self, model: Model, of_types: Sequence[int | None], factor: float = 1.0) -> None:
+    def __init__(
+        self,
+        model: Model,
+        of_types: Sequence[int | None],
+        factor: float = 1.0,
+        shares: Shares = HALVES,
+    ) -> None:
         used = {kind: each for kind, each in enumerate(of_types) if each is not None}
         self._model, self._present, count = model, sorted({*used.values()}), len(of_types)
         self._densities = max(len(model.elements[each].embeddings) for each in self._present)
@@ -59,7 +67,7 @@ class Expansion:
         for kind, centre in used.items():
             spans[kind], elements[kind] = (
                 laid[centre],
-                self._numbers(model.elements[centre], factor),
+                self._numbers(model.elements[centre], factor, shares),
             )
             spans[kind, layout.NETWORK] += len(products)
             for basis, (other, element) in itertools.product(self._bases, used.items()):
@@ -237,9 +245,9 @@ class Expansion:
             *bond.screening,
         ]
 
-    def _numbers(self, element: Element, scale: float) -> list[float]:
+    def _numbers(self, element: Element, scale: float, shares: Shares) -> list[float]:
         numbers = [element.constant, element.is_shifted, self._model.core]
-        numbers += [element.core_limit, element.core_width, scale]
+        numbers += [element.core_limit, element.core_width, scale, *shares]
         inputs = 0 if element.inverse is None else len(element.inverse)
         numbers.append(inputs // (len(element.embeddings) or 1))
         spare = [(0.0, 1.0)] * (self._densities - len(element.embeddings))
