@@ -5,6 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.atoms.formats import branch, kept
+from lockstep.apps.md.timestep.simulation import Simulation
 from tests.apps.md.harness import NO_ANALYSIS, load, run
 from tests.apps.md.test_md_displacement import KEYS, MELT, go_on
 
@@ -33,3 +34,20 @@ def test_a_run_that_counted_from_step_0(tmp_path, monkeypatch):
     lengths = kept.Kept(lockstep.read_snapshot(tmp_path / "out", 0), "").header.lengths
     moved = last.positions - first.positions + (last.images - first.images) * lengths
     assert run(tmp_path, **BRANCH)[0].msd == pytest.approx((moved**2).sum(axis=1).mean())
+
+
+def test_origins_outlast_a_cleaner_of_the_ranks_folder(tmp_path, monkeypatch):
+    parent, read = go_on(tmp_path, **MELT, steps=4, keep_every=2), Simulation._read
+
+    def read_and_clean(self):
+        shared = read(self)
+        self._placement.domain.everyone(None)
+        for each in () if self._rank.number else self._rank.scratch.glob("*.np[yz]"):
+            each.unlink()
+            (tmp_path / "cleaned").touch()
+        self._placement.domain.everyone(None)
+        return shared
+
+    monkeypatch.setattr(Simulation, "_read", read_and_clean)
+    assert run(tmp_path, **BRANCH)[0].msd == pytest.approx(parent["msd"], rel=1e-9)
+    assert (tmp_path / "cleaned").exists()

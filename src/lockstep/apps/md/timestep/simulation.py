@@ -39,6 +39,8 @@ from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.staging import Staging
 from lockstep.apps.md.timestep.worker import Midway, Worker
 
+_PARKED = "parked by {}.npz"
+
 
 class _Shared(NamedTuple):
     """What all workers know after a step."""
@@ -90,6 +92,8 @@ class Simulation:
         """The observer's blocks for partition 0."""
         self._last: dict[int, Piece] = {}
         """The pieces that this rank has read or saved, if no timestep follows them."""
+        self._parked: dict[str, Any] = {}
+        """The file of each block that any worker here may come to save. It stays open."""
 
     def run(self) -> None:
         placement, observer, shared = self._placement, self._job.observer, self._read()
@@ -115,15 +119,12 @@ class Simulation:
 
     def _read(self) -> _Shared:
         job, rank, atoms, shared = self._job, self._rank, [np.empty((0, ATOM))], None
+        parked: dict[str, Any] = {}
         for partition in rank.partitions:
             piece = rank.pieces[partition] if rank.first_step else job.first_piece(partition)
             atoms.append(pieces.atoms_of(piece))
             shared = (*map(piece.get, (BOX, VARIABLES, FAILURE)), FORCES in piece, True)
-            for name in piece.keys() & {
-                STARTS,
-                FIRST_ATOMS,
-            }:  # Any worker here may come to save it.
-                np.save(rank.scratch / f"{name} {partition}", piece[name])
+            parked |= {f"{e} {partition}": piece[e] for e in piece.keys() & {STARTS, FIRST_ATOMS}}
             if job.observer and not partition:
                 self._notes = copy.deepcopy(
                     {name: piece.get(name) for name in job.observer.recalls}
@@ -131,7 +132,11 @@ class Simulation:
             if not self._has_timesteps(rank.first_step):
                 self._last[partition] = copy.deepcopy(dict(piece))
         self._placement.domain.fill(np.concatenate(atoms))
+        np.savez(rank.scratch / _PARKED.format(rank.number), **parked)
         found = self._placement.domain.everyone(shared)  # A node's second crew may have no piece.
+        here = next(ranks for ranks in rank.nodes if rank.number in ranks)
+        files = (np.load(rank.scratch / _PARKED.format(each)) for each in here)
+        self._parked = {name: file for file in files for name in file}
         return _Shared(*next(each for crew in found for each in crew if each))
 
     def _step(self, step: lockstep.RankStep, shared: _Shared) -> _Shared:
@@ -286,11 +291,11 @@ class Simulation:
         system, stage, observer = self._system, self._staging.stage, self._job.observer
         for partition, piece in self._pieces(state):
             piece[SUMS] = exact_sums.total(piece[SUMS])
-            starts = self._rank.scratch / f"{STARTS} {partition}.npy"
-            if (self._job.keeps_starts or not step.number) and starts.exists():
-                piece[STARTS] = np.load(starts)
+            starts, firsts = f"{STARTS} {partition}", f"{FIRST_ATOMS} {partition}"
+            if (self._job.keeps_starts or not step.number) and starts in self._parked:
+                piece[STARTS] = self._parked[starts][starts]
             if self._job.has_reference and not step.number:
-                piece[FIRST_ATOMS] = np.load(self._rank.scratch / f"{FIRST_ATOMS} {partition}.npy")
+                piece[FIRST_ATOMS] = self._parked[firsts][firsts]
                 end = observer.clock(0)[0] if observer else stage.timestep(0)
                 began = end - stage.timestep(0) + stage.timestep(-1)
                 piece[FIRST_BOX] = first_box(system.prism, system.imaged, began, system.history)
