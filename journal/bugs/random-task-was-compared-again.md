@@ -8,7 +8,7 @@
 
 **Fix.** The record keeps the names of up to 32 such tasks of over 1 s, until the program changes. A run's first step still pays for finding them.
 
-**Test.** `test_a_gang_goes_on_in_time_after_a_burst_of_faults` in `tests/simulation/test_returning_in_time.py`.
+**Test.** `test_a_gang_with_a_long_random_task_goes_on_in_time_after_all_nodes_restart` in `tests/simulation/test_returning_in_time.py`.
 
 ## Its first step
 

@@ -12,7 +12,6 @@ from tests.promises.history import Healed
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
-from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import RUN
 from tests.simulation.test_gangs import GangStory
 from tests.simulation.world import World
@@ -125,7 +124,10 @@ def test_a_node_returns_that_is_cut_off_while_it_passes_to_another_run(kind):
     world.clock.run_for(3)
     host.reported.clear()  # It may have ended work of the attempt from which it was cut off.
     world.run_until(lambda: {(RUN, side) for side in Side} <= host.reported, RESUME_S - 3)
-    world.run_until(lambda: len(plan_of(world).owners) == 2, limit_s=120, every_s=1)
+    world.run_until(lambda: host.name not in plan_of(world).crew, limit_s=120, every_s=0.1)
+    last = world.audit.records[RUN].saved + 5  # A gang hands a node over within five steps.
+    world.run_until(lambda: world.audit.published[RUN] >= last, limit_s=300, every_s=0.1)
+    assert len(plan_of(world).owners) == 2
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -194,8 +196,23 @@ def test_a_node_that_is_drained_while_the_program_loads_keeps_its_seat(ranks_max
     world.run_until(lambda: {(RUN, side) for side in Side} <= host.reported, RESUME_S)
 
 
-def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
-    assert gangs(903905, like=heal)[1] == []
+def test_a_gang_with_a_long_random_task_goes_on_in_time_after_all_nodes_restart():
+    """No process finds out anew that the task is random, which would hold its step."""
+    world = World(0, [2] * 3, controllers=1)
+    about = (3, 10_000, lambda side, *_: (1, 8)[side], 1)
+    world.submit(RUN, GangProgram(*about, state_bytes=1000, deterministic=False), nodes_min=3)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    assert world.audit.records[RUN].unrepeatable
+    for host in world.hosts:
+        world.spawn(faults.kill_node(world, 1, host))
+    world.clock.run_for(1.01)
+    for host in world.hosts:
+        world.note(Healed, host.name, [RUN])
+        host.reported.clear()
+    published = world.audit.published[RUN]
+    world.run_until(lambda: world.audit.published[RUN] > published, limit_s=2 * 8)
+    world.clock.run_for(RESUME_S)
+    assert not [*p5_cut_off(world.history)]
 
 
 def test_a_gang_that_is_slow_to_launch_skips_a_probation():
