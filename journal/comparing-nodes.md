@@ -35,7 +35,7 @@ A vote used to be counted with whatever answers had come. One lost answer made a
 | The same, after a difference | The node is acquitted. | It is asked again. After three misses its last answer stands, and the others go on voting. |
 | The machines agree in a later vote | The step is saved, with the output that was outvoted. | The vote goes on, until 64 in a row have agreed. If the output in use was the odd one, a recovery computes it again, and blames nobody. |
 | One of two machines changes its answer | The task is random. | It is random once both have. A random task does that before the sixteenth difference, except once in 30,000 times. |
-| A recovery or a `cancel` ends the vote | It is forgotten. | Each report carries the open votes, and the leader turns them into doubts. |
+| A recovery or a `cancel` ends the vote | It is forgotten. | The record has each vote that a machine has lost twice, and those become doubts. |
 
 Options that we dropped:
 
@@ -45,7 +45,14 @@ Options that we dropped:
 - **Asking for ever.** A node whose workers always die would hold the step for as long as it stays in the run.
 - **16 calm votes.** A task that differs in 3 calls of 100 is calm for so long in one trial of eleven, and each costs a recovery. With 64 it is one in 17,000.
 
-What remains: two machines that each err only at times pass for a random task. A sample on which the suspect happens to be right shows nothing.
+An independent test of that design found four faults in it:
+
+- **One lost vote opened a doubt,** but any three coins have a majority. A `cancel` then failed a sound random program. It takes two now, and a task that no saved step has had opens none.
+- **Only the leader's memory had the open votes,** so a power cut forgot them.
+- **A recovery brought the outvoted output back** from the outputs that a node keeps, and the next sample took another task of that name. Those of a disputed step are computed again.
+- **A task with a cache,** whose first call always differs, cost 64 votes and a recovery in every sample: 108 s in place of 10. No fault strikes only the first run twice in a row, so all nodes then leave it alone.
+
+What remains: a machine that dies between its first and second lost vote leaves no doubt. Two machines that each err only at times pass for a random task. A sample on which the suspect happens to be right shows nothing.
 
 ## A hold for earlier steps too
 

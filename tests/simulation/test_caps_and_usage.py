@@ -56,12 +56,16 @@ def test_a_cap_holds_and_the_others_get_the_rest():
     [node] = world.audit.records["a"].plan.owners
     world.spawn(faults.kill_node(world, 60, world.host(node)))
     published, returns_at = world.audit.published["a"], world.clock.now + 60
-    while world.audit.published["a"] <= published + 5:
-        assert world.clock.now < returns_at + 60
+    handover = set()  # The steps in which it moves back, and so has both nodes.
+    while world.audit.published["a"] <= published + 5 or cores_of(world, "a") != 2:
+        assert world.clock.now < returns_at + 120
         world.clock.run_for(0.1)
-        assert sum(world.host(name).cores for name in world.audit.records["a"].plan.crew) <= 2
-        assert cores_of(world, "a") == 2 or world.clock.now > returns_at  # It then moves back.
-    world.run_until(lambda: world.audit.records["a"].plan.owners == {node})
+        plan = world.audit.records["a"].plan
+        assert sum(world.host(name).cores for name in plan.crew) <= 2
+        if cores_of(world, "a") != 2:
+            handover.add(world.audit.published["a"])
+            assert world.clock.now > returns_at and plan.crew == (node,) and len(plan.owners) == 2
+    assert len(handover) <= 6
 
     ask(world, client.Cap(user, 0))
     world.run_until(lambda: cores_of(world, "a") > 3)

@@ -28,6 +28,14 @@ class Doubt(Struct, frozen=True):
         return f"in doubt: {steps}, since {what} ({remedy})"
 
 
+class OpenVote(Struct, frozen=True):
+    """Machines differ, and `asker` holds `step` back for the verdict. No fault may forget that."""
+
+    asker: str
+    step: int
+    doubt: Doubt  # If there is never a verdict.
+
+
 def through(doubts: Iterable[Doubt], step: int) -> tuple[Doubt, ...]:
     """Those that the state after a step inherits, as far as they concern the steps up to it."""
     cut = (

@@ -194,7 +194,7 @@ class NodeRun:
         if self.attempt:
             self.memo.inherit_some(self.attempt.lanes)
             self.attempt.collect(now)
-            if self.memo.finish_some(self.attempt.pipelines, self.attempt.comparisons.on_done):
+            if self.memo.finish_some(self.attempt.pipelines, self.attempt.comparisons.on_recalled):
                 self._out.append(SettleAgain())
             if self.attempt.homecoming.volunteers:  # Only now, or they would repeat such tasks.
                 self.attempt.homecoming.serve(now)

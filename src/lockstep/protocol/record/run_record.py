@@ -8,7 +8,7 @@ from msgspec import Struct, structs
 
 from lockstep.protocol.checkpoints import Checkpoints
 from lockstep.protocol.deletions import Serial
-from lockstep.protocol.doubts import Doubt
+from lockstep.protocol.doubts import Doubt, OpenVote
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record.names import Key, Kind
 from lockstep.protocol.record.plan import Plan
@@ -193,6 +193,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     archives: tuple[str, ...] = ()  # Every node that ever did, or held partition 0 and so results.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
     doubts: tuple[Doubt, ...] = ()
+    votes: tuple[OpenVote, ...] = ()
     unrepeatable: tuple[str, ...] = ()  # Long tasks whose outputs differ from run to run.
     engine: str = ""  # `releases.engine_of` its nodes, since it last started or resumed.
     peak_bytes: int = 0  # The most memory that it has used on one node, or 0 before that is known.

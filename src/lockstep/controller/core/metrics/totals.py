@@ -21,6 +21,7 @@ class Accounts:
     def __init__(self, totals: Totals, unix_offset_s: float, open_core_s: float = 0.0) -> None:
         self.history: deque[StepStats] = deque(maxlen=_HISTORY_STEPS)
         self.meters: dict[str, Meter] = {}  # The latest from each node, of this generation.
+        self.suspecting: set[str] = set()  # Those of them with an open vote.
         self.busy: dict[str, float] = {}  # Cores that the run recently kept busy, by node.
         self.splits: dict[str, Split] = {}
         self.breakdown = Breakdown()
@@ -85,6 +86,7 @@ class Accounts:
             self.add("recoveries", 1)
             self.add("repeated_core_s", max(0.0, self.open_core_s))
         self.meters.clear()
+        self.suspecting.clear()
         self._spent_at.clear()
         self.breakdown = Breakdown()
         self.open_core_s, self._inherited = 0.0, False
@@ -96,6 +98,7 @@ class Accounts:
 
     def metered(self, node: str, meter: Meter, owners: int, now: float) -> None:
         last, self.meters[node] = self.meters.get(node), meter
+        (self.suspecting.add if meter.suspicions else self.suspecting.discard)(node)
         elapsed_s, self._metered_at[node] = now - self._metered_at.get(node, now), now
         if meter.processor and meter.processor not in (known := self._base.processors):
             processors = tuple(sorted([*known, meter.processor]))

@@ -496,6 +496,8 @@ class Coordinator:
                 record = self.planner.with_keepers(self.planner.amend(record), record.plan.crew)
             record = self._following_crew(record)
         record = self.planner.with_debts(record)
+        if record.votes or self.accounts.suspecting:
+            record = doubts.with_votes(record, self.accounts.meters)
         record = crews.let_finish(
             self.record, record, self._membership, self.accounts, self.planner
         )

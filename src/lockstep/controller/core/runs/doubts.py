@@ -7,10 +7,10 @@ from msgspec import structs
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.control import Disagreement, Meter
-from lockstep.protocol.doubts import Doubt
+from lockstep.protocol.doubts import Doubt, OpenVote
 from lockstep.protocol.record import RunRecord
 
-_UNREPEATABLE_MAX = 32  # They travel with each record.
+_UNREPEATABLE_MAX = _VOTES_MAX = 32  # They travel with each record.
 _TERM_S = 24 * 3600.0  # Such a fault does not heal, and each new try puts steps in doubt.
 
 
@@ -22,23 +22,44 @@ def bar(found: Disagreement, record: RunRecord, membership: Membership) -> None:
 
 
 def noted(found: Disagreement, record: RunRecord) -> RunRecord:
+    return _with(_doubt_of(found, record), record)
+
+
+def _doubt_of(found: Disagreement, record: RunRecord) -> Doubt:
     """A fault that comes and goes may have passed every earlier comparison."""
-    if any(each.nodes == found.nodes and each.last is None for each in record.doubts):
-        return record
     compared = record.compared if found.agreed_before is None else found.agreed_before
     vouched = compared * found.is_steady
     first = max(found.worked_from, record.first_result, vouched)
-    doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first)
+    return Doubt(found.nodes, found.task[:200], found.outvoted, first)
+
+
+def _with(doubt: Doubt, record: RunRecord) -> RunRecord:
+    if any(each.nodes == doubt.nodes and each.last is None for each in record.doubts):
+        return record
     return structs.replace(record, doubts=(*record.doubts, doubt))
+
+
+def with_votes(record: RunRecord, meters: Mapping[str, Meter]) -> RunRecord:
+    """One for each group of suspects. A node that has yet to report keeps its own."""
+    reported = (
+        OpenVote(name, each.step, _doubt_of(each.found, record))
+        for name, meter in meters.items()
+        for each in meter.suspicions
+    )
+    unheard = (each for each in record.votes if each.asker not in meters)
+    held = (each for each in (*unheard, *reported) if max(each.step, 0) > record.published)
+    worst_last = sorted(held, key=lambda each: (-each.doubt.first, each.step, each.asker))
+    votes = tuple({each.doubt.nodes: each for each in worst_last}.values())[-_VOTES_MAX:]
+    return record if votes == record.votes else structs.replace(record, votes=votes)
 
 
 def unsettled(old: RunRecord, record: RunRecord, meters: Mapping[str, Meter]) -> RunRecord:
     """Machines that differ when their attempt ends may never meet again, so that opens a doubt."""
-    if old.phase.active and not (record.phase.active and record.generation == old.generation):
-        for each in (each for meter in meters.values() for each in meter.suspicions):
-            if max(each.step, 0) > record.published:
-                record = noted(each.found, record)
-    return record
+    if record.phase.active and record.generation == old.generation:
+        return record
+    for each in with_votes(record, meters if old.phase.active else {}).votes:
+        record = _with(each.doubt, record)
+    return structs.replace(record, votes=())
 
 
 def closed(record: RunRecord) -> RunRecord:

@@ -118,12 +118,9 @@ class Memo:
         self._steer_notes()
 
     def finish_some(
-        self, pipelines: Sequence[Pipeline], compare: Callable[[OwnTask, Called], None]
+        self, pipelines: Sequence[Pipeline], admits: Callable[[OwnTask, Called], bool]
     ) -> bool:
-        """Ends ready tasks whose outputs it has. Returns whether it needs another turn.
-
-        They are sampled like any others, since the recovery may have ended a vote on them.
-        """
+        """Ends ready tasks whose outputs it has. Returns whether it needs another turn."""
         for lane in (each.lane for each in pipelines) if self._inherited else ():
             if any(self._may_have(item) for *_, item in lane.heap):
                 for item in [lane.pop() for _ in range(len(lane.heap))]:
@@ -135,10 +132,10 @@ class Memo:
             return True
         count = min(len(self._unchecked), _TURN_TASKS)
         for task in [self._unchecked.popleft() for _ in range(count)]:
-            if finished := self._recall(task):
+            finished = self._recall(task)
+            if finished and admits(task, Called(finished.outputs, finished.usage)):
                 self.spared_s += finished.usage.cost_s
                 self.keep(task, finished.outputs, finished.usage)  # Another fault may follow.
-                compare(task, Called(finished.outputs, finished.usage))
                 pipelines[finished.side].finish(task, finished.outputs, finished.usage)
             else:
                 self._seen.add(task)

@@ -104,12 +104,23 @@ class Comparisons:
             self._count(trial)
 
     def suspicions(self) -> list[Suspicion]:
-        """The leader must know of these, since a fault may end this attempt before the verdict."""
+        """The leader must know of these, since a fault may end this attempt before the verdict.
+
+        A new task has spoilt no saved step, and may well be random.
+        """
         return [
             Suspicion(min(each.releases), self._disagreement(each, each.votes))
             for each in self._trials.values()
             if each.votes and each.votes.is_suspicious
+            if not self._sampling.is_new(each.task.lane.side, each.name, min(each.releases))
         ]
+
+    def on_recalled(self, task: OwnTask, reply: Called) -> bool:
+        """For outputs from before a recovery, which may have ended a vote. Whether to use them."""
+        if self._sampling.disputed.get((task.lane.side, _name_of(task))) == task.step:
+            return False
+        self.on_done(task, reply)
+        return True
 
     def hasten(self, guests: Set[StolenTask], is_healing: bool) -> None:
         """Runs a newcomer's long task twice at once. In a row, they would outlast a heal's 30 s."""
@@ -298,11 +309,19 @@ class Comparisons:
             self._close(trial)
 
     def _judge(self, trial: _Trial) -> None:
-        votes = trial.votes or Votes(self._sampling.outvoted[trial.task.lane.side, trial.name])
+        sampling, key, step = self._sampling, (trial.task.lane.side, trial.name), trial.task.step
+        votes = trial.votes or Votes(sampling.outvoted[key])
+        sampling.disputed[key] = step
+        trial.sample.cost_s += trial.cost_s * bool(trial.votes)
         trial.votes, digests, here = votes, votes.last | trial.digests, self._reruns.here
         voters = [node for node in digests if trial.misses[node] < _MISSES]
         verdict = votes.add(digests, trial.cost_s >= _DEAR_TIE_S and len(voters) == len(digests))
-        if verdict is Verdict.RANDOM:
+        is_unrepeated = votes.is_calm and votes.first.get(here, b"") != votes.last.get(here)
+        # No fault strikes only the first run in two samples in a row. A task with a cache does.
+        is_again = is_unrepeated and sampling.discarded.get(key, step) < step
+        if is_again and not votes.is_suspicious:
+            self._give_up(trial, is_dear=True)  # It would cost each other node a recovery too.
+        elif verdict is Verdict.RANDOM:
             self._give_up(trial)
         elif verdict is Verdict.OPEN and voters:
             trial.digests, trial.spares = {}, []
@@ -311,11 +330,12 @@ class Comparisons:
             self.found.append(self._disagreement(trial, votes))
             if not votes.has_majority:  # Otherwise the step is held until the recovery.
                 self._give_up(trial)
-        elif here in votes.first and votes.first[here] == votes.last[here]:
+        elif is_unrepeated:
+            sampling.discarded[key] = step
+            self._discard(trial)
+        else:
             trial.sample.is_whole = False
             self._close(trial)
-        else:
-            self._discard(trial)
 
     def _disagreement(self, trial: _Trial, votes: Votes) -> Disagreement:
         """This node's first run is no answer, so its signature may be missing."""
@@ -334,8 +354,9 @@ class Comparisons:
         cause = f"could not repeat its own output of task {trial.name}"
         self.found.append(Broken(record.id, record.generation, cause=cause, is_outside=True))
 
-    def _give_up(self, trial: _Trial) -> None:
-        self._sampling.leave_out(trial.task.lane.side, trial.name, trial.cost_s > _ALWAYS_S)
+    def _give_up(self, trial: _Trial, is_dear: bool = False) -> None:
+        is_dear |= trial.cost_s > _ALWAYS_S
+        self._sampling.leave_out(trial.task.lane.side, trial.name, is_dear)
         self._close(trial)
 
     def _close(self, trial: _Trial) -> None:

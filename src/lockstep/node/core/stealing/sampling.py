@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from msgspec import structs
 
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.protocol.graph import Side
+from lockstep.protocol.graph import START, Side
 from lockstep.protocol.peer import Signature
 from lockstep.protocol.record import RunRecord
 
@@ -76,6 +76,8 @@ class Sampling:
         self._unrepeatable: set[str] = set()  # The tasks whose outputs differ from run to run.
         self._dear: set[str] = set()  # Those of them that no other node should have to find.
         self.outvoted = defaultdict[tuple[Side, str], Counter[frozenset[str]]](Counter)
+        self.disputed: dict[tuple[Side, str], int] = {}  # The step in which machines last differed.
+        self.discarded: dict[tuple[Side, str], int] = {}  # The same, if nobody repeated the output.
         self._vouched: dict[Side, int] = {}
         self._agreed: dict[tuple[Side, str], int] = {}  # As `compared`, for each task by itself.
         self._unchecked = [_Unchecked() for _ in Side]
@@ -100,6 +102,13 @@ class Sampling:
         if len(self._agreed) > _REMEMBERED_MAX:
             self._agreed.clear()
         self._agreed[side, name] = sample.vouches_before
+        if self.discarded.get((side, name), sample.step) < sample.step:
+            del self.discarded[side, name]
+
+    def is_new(self, side: Side, name: str, step: int) -> bool:
+        """Whether no earlier step is known to have had the task."""
+        is_known = self._inherited or (side, name) in self._agreed
+        return not is_known and self._unchecked[side].since.get(name, START) >= step
 
     def inherit(self, compared: int) -> None:
         """An earlier process of this node has worked for the run, from a step that nobody knows."""
@@ -121,6 +130,7 @@ class Sampling:
                 table.clear()
             self._dear.clear()
         self._unrepeatable.update(record.unrepeatable)
+        self.disputed = {at: e for at, e in self.disputed.items() if max(e, 0) > record.published}
         for side, sample in self.samples.items():
             if sample.is_whole and max(sample.step, 0) <= record.published:
                 self._vouched[side] = sample.vouches_before
@@ -177,6 +187,7 @@ class Sampling:
         if is_dear and len(self._dear) < _NAMES_MAX:
             self._dear.add(name)
         self.outvoted.pop((side, name), None)
+        self.disputed.pop((side, name), None)
 
     def retake(self) -> None:
         """A new attempt has none of the tasks that the last one awaited."""

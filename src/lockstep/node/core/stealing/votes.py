@@ -37,8 +37,12 @@ class Votes:
 
     @property
     def is_suspicious(self) -> bool:
-        """Whether the votes so far point to a node more than to the task."""
-        return self._differences > 1 or (self.has_majority and self.is_steady)
+        """Whether the votes so far point to a node. Any three coins have a majority once."""
+        return self._differences > 1
+
+    @property
+    def is_calm(self) -> bool:
+        return self._calm > 0
 
     def add(self, digests: Mapping[str, bytes], is_dear: bool) -> Verdict:
         """A tie that `is_dear` to repeat counts sooner, if no node has ever wavered."""
