@@ -207,6 +207,13 @@ VARIABLES = {
         "print(step, file=file@)", "os.path.basename(file@.name)",
     ),
     "bound method": Part("copy@, step@ = atoms.copy, md.step", "step@()", "copy@().positions[0]"),
+    "iterator": Part("left@ = iter([1, 2, 3, 4]), enumerate('abcd')", "", "[*map(next, left@)]"),
+    "pool": Part(
+        "file@ = open('table@', 'w'); rows@ = driver.made_anew(csv.writer(file@))\n"
+        "pool@ = stack.enter_context(multiprocessing.get_context('fork').Pool(1))",
+        "rows@.writerow(pool@.map(abs, [step])); file@.flush()", "", "import csv, multiprocessing",
+        is_of_set_up=True,
+    ),
     "trajectory": Part(
         "md.attach(stack.enter_context(Trajectory('all@.traj', 'w', atoms)))", "", "",
     ),

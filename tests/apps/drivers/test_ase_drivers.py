@@ -351,6 +351,12 @@ def main(driver):
         ("ramp = (n for n in range(9))\n    LOOP", {}, "`ramp` cannot be saved"),
         ("log = gzip.open('log.gz', 'wt')\n    LOOP", {}, "`log` cannot be saved"),
         ("atoms.calc.ramp = (n for n in ())\n    STEP: atoms.calc.ramp", {}, "ramp` cannot be"),
+        (
+            "class Odd(Exception):\n        def __init__(self, a, b): super().__init__()\n"
+            "    STEP: odd = Odd(1, 2)",
+            {},
+            "`odd` cannot be restored",
+        ),
         ("read('absent.xyz')\n    LOOP", {}, "name it in `files`"),
         ("LOOP", {"files": ["absent.xyz"]}, "does not exist"),
         ("LOOP", {"analysis": {"colour": "enrgy", "frame_every": 1}}, "Did you mean"),

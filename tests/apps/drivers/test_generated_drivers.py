@@ -32,7 +32,7 @@ def test_kills_change_no_byte(tmp_path, seed):
     ours = files_in(run(path := write(tmp_path, code, STEPS, files="*.in", threads=1)) / "written")
     theirs = plain(path) | {"given.in": (tmp_path / "given.in").read_bytes()}
     assert len([*tmp_path.glob("in *")]) == STEPS
-    assert not [*tmp_path.rglob("*.before-step-*")]
+    assert all(".traj." in each.name for each in tmp_path.rglob("*.before-step-*"))
     assert ours.pop("shown").splitlines() == theirs.pop("shown").splitlines()
     assert ours == theirs
     far = {n: each for n, each in files_in(tmp_path / "far").items() if not n.endswith(".unsaved")}

@@ -17,8 +17,9 @@ from lockstep import ProgramError
 from lockstep.apps.drivers import following, set_up
 from lockstep.apps.drivers.state import own_code, unpickling
 from lockstep.apps.drivers.state.anchors import attributes_of, name_of
-from lockstep.apps.drivers.state.pickling import can_save
+from lockstep.apps.drivers.state.pickling import can_save, is_of_a_model
 from lockstep.apps.drivers.state.unpickling import Reduced, Setting
+from lockstep.apps.drivers.state.variables import Unsaved
 
 NOISE_MAX = 0.01  # eV/Å. A self-consistent field that starts afresh changes the forces by less.
 _WHOLE = ""  # In place of an attribute's name.
@@ -53,6 +54,7 @@ class Calculators:
             self._handles[key].add(_WHOLE)
         self._holed: dict[int, set[str]] = {key: set() for key in self._all}  # Only in part.
         self._seen: dict[int, set[tuple[str, type]]] = {key: set() for key in self._all}
+        self._trained: set[tuple[int, str]] = set()  # Models that the driver itself can change.
         self._answers: dict[tuple[int, type], Answer] = {}
         for kind in {kind for each in self._all.values() for kind in self._layers(each)}:
             name = _method_of(kind)
@@ -92,19 +94,22 @@ class Calculators:
             used = self._used_in_loop.union(*map(set_up.attributes_in, outer))
             named, read = attributes_of(calculator), self._read_by(calculator)
             for name in sorted(self._handles[key] & named.keys()):
+                parts = self._setting.anchors.all_within([named[name]]).items()
+                is_shared = any(at in met and is_of_a_model(each) for at, each in parts)
+                if (is_shared or name in used) and self._can_save(named[name], False):
+                    self._trained.add((key, name))
+                    continue
                 is_drawn_from = name in read and isinstance(named[name], GeneratorType)
                 is_of_a_step = id(named[name]) not in self._setting.anchors.places
                 is_unchecked = is_of_a_step and all(each != key for each, _ in self._answers)
-                if (
-                    is_drawn_from
-                    or is_unchecked
-                    or (name in used and not self._can_save(named[name], False))
-                ):
+                if is_drawn_from or is_unchecked or name in used:
                     raise ProgramError(
                         f"the variable `{self._name_of(calculator)}.{name}` cannot be saved, and "
                         "the driver uses it. If later steps do not depend on what the calculator "
                         "has been through, call driver.made_anew() on the calculator"
                     )
+        if any(name in self._handles[key] for key, name in self._trained):
+            raise Unsaved("a model must be saved too")
 
     def reduce(self, value: Any) -> Reduced | None:
         if (key := id(value)) not in self._all:
@@ -181,6 +186,11 @@ class Calculators:
         """In the user's own objects and in lists and dicts, only what fails is left out."""
         anchors = self._setting.anchors
         if self._can_save(value):
+            return
+        if self._can_save(value, minds_models=False):
+            self._handles[id(calculator)] |= {name} - {
+                n for k, n in self._trained if k == id(calculator)
+            }
             return
         holes = [*self._holes_in(value, set())]
         is_within = all(each is not value and anchors.is_within(each, calculator) for each in holes)

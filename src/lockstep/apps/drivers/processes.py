@@ -3,14 +3,21 @@
 import contextlib
 import gc
 import os
+import select
+import selectors
+import signal
 import stat
-from collections.abc import Iterable, Iterator, Mapping
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
+from lockstep import ProgramError
+
+_COPY_S = 20
 _PARTS_DEEP = 6  # Within a calculator: its server's process, or the calculators that it adds up.
 
 
@@ -36,9 +43,8 @@ def files_written_by(pids: Iterable[int], are_placed: bool = False) -> set[str]:
     }
 
 
-def paths_in_use() -> set[str]:
-    """The family's open files and current folders."""
-    pids = family()
+def paths_in_use(pids: list[int]) -> set[str]:
+    """Their open files and current folders."""
     folders = {os.path.realpath(f"/proc/{pid}/cwd") for pid in pids}
     return folders | {target for pid in pids for _, target in _open_in(pid)}
 
@@ -60,6 +66,29 @@ def parts_of(objects: list[Any], ends: Mapping[int, Any] = {}) -> Iterator[Any]:
         seen.update(map(id, objects))
         yield from objects
         objects = [each for each in objects if id(each) not in ends]
+
+
+def error_in_a_copy(call: Callable[[], object]) -> str:
+    """Of a call in a forked process. One that hangs there, as on a thread's lock, has none."""
+    reader, writer = os.pipe()
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        pid = os.fork()
+    if not pid:
+        try:
+            call()
+        except ProgramError as error:
+            os.write(writer, str(error).encode(errors="replace")[: select.PIPE_BUF])
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with selectors.DefaultSelector() as selector:
+        selector.register(reader, selectors.EVENT_READ)
+        said = os.read(reader, select.PIPE_BUF) if selector.select(_COPY_S) else b""
+    os.close(reader)
+    with contextlib.suppress(ProcessLookupError, ChildProcessError):  # SIGCHLD may be ignored.
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+    return said.decode(errors="replace")
 
 
 def has_socket(pid: int) -> bool:

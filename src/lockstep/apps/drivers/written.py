@@ -33,6 +33,7 @@ class Written:
         self._outside = Outside(rank, saved)
         self._spare: Path | None = None
         self._kept: set[Path] = set()  # What the saved step has.
+        self._inherited: set[str] = set()  # A pool's workers have these open, and do not use them.
 
     def begin_set_up(self) -> None:
         if self._rank.first_step:
@@ -44,7 +45,10 @@ class Written:
     def end_set_up(self) -> None:
         """Puts back what was set aside. An open file keeps its descriptor."""
         streams, descriptors = flush(), processes.at_their_ends()
-        found = self._of_all_ranks((self._outside.has_spares, *_open_files()))
+        self._inherited = own = processes.paths_in_use([os.getpid()])
+        # Another program would go on to write these from its own place in them.
+        placed = processes.files_written_by(processes.descendants(), are_placed=True) - own
+        found = self._of_all_ranks((self._outside.has_spares, self._in_use(), placed))
         held, busy = ({path for each in found for path in each[at]} for at in (1, 2))
         self._put_back(held, busy)
         self._outside.end_set_up()
@@ -63,7 +67,7 @@ class Written:
         """Once the variables are back: what only this set-up has made, unless it is in use."""
         if not self._rank.first_step:
             return
-        used = {path for each in self._of_all_ranks(processes.paths_in_use()) for path in each}
+        used = {path for each in self._of_all_ranks(self._in_use()) for path in each}
         for path in sorted(_below(self._folder), reverse=True) if self._folder else ():
             if path not in self._kept and str(path) not in used and not path.is_socket():
                 with contextlib.suppress(OSError):  # A folder keeps such a file.
@@ -92,6 +96,10 @@ class Written:
         self._of_all_ranks(None)
         return saved
 
+    def _in_use(self) -> set[str]:
+        others = processes.paths_in_use(processes.descendants()) - self._inherited
+        return others | processes.paths_in_use([os.getpid()])
+
     def _put_back(self, held: set[str], busy: set[str]) -> None:
         if (spare := self._spare) and self._folder:
             self._spare = None
@@ -119,11 +127,6 @@ def flush() -> Collection[Any]:
                 found.append(each)
     ctypes.CDLL(None).fflush(None)
     return found
-
-
-def _open_files() -> tuple[set[str], set[str]]:
-    """All, and those that another program would go on to write from its own place in them."""
-    return processes.paths_in_use(), processes.files_written_by(processes.descendants(), True)
 
 
 def _make_like(program: Path, folder: Path, spare: Path) -> None:

@@ -74,13 +74,13 @@ class Anchors:
         """As they were where the set-up ended."""
         return [*self._parts.get(id(value), {}).values()]
 
-    def all_within(self, holders: list[Any]) -> set[int]:
-        found = set[int]()
+    def all_within(self, holders: list[Any]) -> dict[int, Any]:
+        found = {id(each): each for each in holders}
         while holders:
             parts = {
                 id(e): e for each in holders for e in self.parts_of(each) if id(e) not in found
             }
-            found, holders = found | parts.keys(), [*parts.values()]
+            found, holders = found | parts, [*parts.values()]
         return found
 
     def is_within(self, value: Any, holder: Any) -> bool:

@@ -42,6 +42,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.codes: dict[CodeType, str] = {}
         """Of the own functions that it has met, with their modules."""
         self.modules: set[str] = set()
+        self.kinds: set[type] = set()
         self.sets: list[set[Any]] = []
         self.lenders: list[Any] = []
         """What has the memory of an array that was saved as a copy."""
@@ -108,6 +109,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         make, arguments, state, items, pairs, setter = (*reduced, *[None] * 4)[:6]
         if kind.__hash__ not in (None, object.__hash__) or issubclass(kind, np.ndarray):
             place = None  # It stands for its value, or its memory would move.
+        self.kinds.add(kind)
+        if not (own_code.is_importable(kind) or self._setting.own.has(kind)):
+            return reduced
         if setter or not (place or make is copyreg.__newobj__):  # type: ignore[attr-defined]
             return reduced
         contents = state, items and [*items], pairs and [*pairs]
@@ -194,10 +198,13 @@ class _Trial(Pickler):
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self.ends or id(value) in self._setting.made_anew:
             return int, ()
-        is_model = self.minds_models and str(type(value).__module__).partition(".")[0] in _MODELS
-        if is_model or issubclass(type(value), RUNNING):
+        if (self.minds_models and is_of_a_model(value)) or issubclass(type(value), RUNNING):
             raise TypeError
         return super().reducer_override(value)
+
+
+def is_of_a_model(value: Any) -> bool:
+    return str(type(value).__module__).partition(".")[0] in _MODELS
 
 
 def can_save(

@@ -55,6 +55,7 @@ def describe(stream: Any) -> dict[str, Any]:
         "appends": bool(fcntl.fcntl(below.fileno(), fcntl.F_GETFL) & os.O_APPEND),
         "options": options,
         "position": stream.tell(),
+        "length": os.fstat(below.fileno()).st_size,
     }
 
 
@@ -69,6 +70,8 @@ def reopen(live: Any, about: dict[str, Any]) -> Any:
         return closed(live, about["name"])
     if "contents" in about:
         return _refilled(live, about)
+    if Path(about["path"]).stat().st_size < about.get("length", 0):
+        raise ValueError(f"{about['path']} is shorter than the saved step has left it")
     flags = os.O_APPEND * about["appends"]
 
     def opener(path: str, given: int) -> int:

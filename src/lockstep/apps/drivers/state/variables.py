@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep import ProgramError
-from lockstep.apps.drivers import set_up
+from lockstep.apps.drivers import processes, set_up
 from lockstep.apps.drivers.edits import Edit, Record, Watch
 from lockstep.apps.drivers.state import caches, own_code
 from lockstep.apps.drivers.state.anchors import Anchors, cells_of, contents_of, name_of
@@ -104,7 +104,7 @@ class Variables:
         (codes := Codes(own)).add(anchors.objects)
         ids = {id(each) for each in anew if id(each) in anchors.places}
         self.setting = Setting(own, anchors, codes, places, ids, helper.reduce, cells)
-        self._known = {*own.modules()}
+        self._known, self._tried = {*own.modules()}, set[tuple[str, str]]()
 
     def save(self) -> tuple[bytes, bytes]:
         """Returns the head and the pickle."""
@@ -134,6 +134,11 @@ class Variables:
         for module, variables in modules.items():
             gone = self._watch.loaded.get(module, {}).keys() - variables.keys()
             head.deleted += [(module, name) for name in sorted(gone) if "." not in name]
+        kinds = {(each.__module__, each.__qualname__) for each in pickler.kinds}
+        if kinds - self._tried:  # Some objects can be pickled, and not opened again.
+            self._tried |= kinds
+            if said := processes.error_in_a_copy(lambda: self.rehearse(head, output.getvalue())):
+                raise ProgramError(said)
         return msgspec.msgpack.encode(head), output.getvalue()
 
     def take_edits(self, head: Head) -> None:
@@ -146,7 +151,9 @@ class Variables:
 
     def rehearse(self, head: Head, saved: bytes) -> None:
         """Fills the set-up's objects, and leaves all else as it is."""
-        self._load(head, Unpickler(saved, self.setting, is_rehearsal=True))
+        unpickler = Unpickler(saved, self.setting, is_rehearsal=True)
+        # Its copies must never be collected, or they would close what they share with others.
+        self._rehearsed = unpickler, self._load(head, unpickler)
 
     def restore(self, head: Head, saved: bytes) -> Any:
         """Returns what the engine has saved beside them."""
