@@ -96,6 +96,8 @@ def _of_node(
     state, reason = membership.trouble(name) or "up", membership.refusal(name)
     if state in ("up", "disk failing") and name in membership.draining:
         reason = next(filter(None, (_need(run, membership, name) for run in runs)), "")
+        if not reason and name in membership.outgoing_voters:
+            reason = "the quorum for orders, until another node votes in its place"
         state = "draining" if reason else "drained"
     here = [run for run in active if name in run.accounts.splits]
     splits = [run.accounts.splits[name] for run in here]
@@ -134,7 +136,9 @@ def _need(run: Coordinator, membership: Membership, name: str) -> str:
     reason = retention.need(record, membership, run.accounts.meters, name, holds)
     if record.rivals and name in run.audience.nodes:
         reason = holds  # The record does not name the holders of the other history.
-    if reason and name in membership.stores():
+    if reason and name in membership.indispensable:
+        reason = "a running run needs more memory than the other nodes have: pause it, or add one"
+    elif reason and name in membership.stores():
         reason = "fewer than two other machines are in service"
     elif reason and (full := [n for n in membership.stores() if membership.up[n].report.disk.full]):
         reason += f"; no room is left on {few(full)}"

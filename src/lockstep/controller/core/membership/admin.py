@@ -95,6 +95,7 @@ class Registrar:
         self._kept: dict[str, int] = {}  # By node: the revision on its disk.
         self._waiting: list[_Pending] = []
         self._choose_at = 0.0
+        self._voters_noted: object = None
         self._apply_drains()
 
     @property
@@ -232,6 +233,7 @@ class Registrar:
         if self._is_due and not self._entry.busy:
             self._known = self._known.without(deleted)
             self._commit()
+        self._note_outgoing_voters()
         waiting, self._waiting = self._waiting, []
         for each in waiting:
             behind = {name for name in each.also if self._kept.get(name, 0) < each.revision}
@@ -243,6 +245,14 @@ class Registrar:
                 each.done(absent, now)
             else:
                 self._waiting.append(each)
+
+    def _note_outgoing_voters(self) -> None:
+        membership, sets = self._membership, self._stored.voters.sets
+        if (state := (membership.changes, membership.draining, sets)) != self._voters_noted:
+            self._voters_noted = state
+            leaving = membership.draining.intersection(itertools.chain(*sets))
+            new = quorum.choose(membership, self._machines(), sets[-1]) if leaving else ()
+            membership.outgoing_voters = leaving.difference(new) if len(new) > 1 else frozenset()
 
     def _unread(self) -> list[str]:
         """The silent voters that may know an order that this leader does not."""

@@ -41,6 +41,7 @@ class NodeState:
     usable_at: float = 0.0  # When it was last heard while it was not set aside.
     back_at: list[float] = field(default_factory=list)  # When this process last came back.
     reported_at: float | None = None
+    unread_s: float = 0.0  # For how long the leader has been held up since then.
     lapse: int = 0  # The number of its last one: see `Membership.lapses`.
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
@@ -78,6 +79,8 @@ class Membership:
         self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
         self.leaving: frozenset[str] = frozenset()  # They are about to stop, and can be spared.
         self.unwilling: frozenset[str] = frozenset()  # Those that are draining or leaving.
+        self.indispensable: frozenset[str] = frozenset()  # Draining, but a run needs their memory.
+        self.outgoing_voters: frozenset[str] = frozenset()  # Orders need them until others vote.
         self.health = Health()
         # Those of `up` that are on probation. They serve what they hold, and get nothing more.
         self.aside: dict[str, Case] = {}
@@ -192,7 +195,7 @@ class Membership:
 
     def require(self, nodes: int, memory_bytes: int) -> None:
         """No node stays aside that a run needs to have so many, with so much memory."""
-        self._stale |= bool(self.aside) and self._required != (nodes, memory_bytes)
+        self._stale |= bool(self.aside or self.draining) and self._required != (nodes, memory_bytes)
         self._required = nodes, memory_bytes
 
     def tell(self, name: str, message: ToNode) -> None:
@@ -266,9 +269,11 @@ class Membership:
             # Reports that were held up on their way come in a burst, and even out again.
             late_s = min(now - node.reported_at - REPORT_EVERY_S, 2 * REPORT_EVERY_S)
             node.late_s += (late_s - node.late_s) / 8
-            if now - node.reported_at >= _QUIET_S:
+            stalled_s = now - self.ticked_at  # The next tick has yet to see that.
+            unread_s = node.unread_s + stalled_s * (stalled_s > _PROBE_EVERY_S)
+            if now - node.reported_at - unread_s >= _QUIET_S:
                 node.lapse = self.lapses = self.lapses + 1
-        node.reported_at = now
+        node.reported_at, node.unread_s = now, 0.0
         self.heard(node, now)
         self.without_room.discard(node.member.name)
         if report.disk.without_room:
@@ -286,7 +291,7 @@ class Membership:
 
     def drain(self, names: Iterable[str], given_up: Iterable[str] = ()) -> None:
         self.draining, self.given_up, self._stale = frozenset(names), frozenset(given_up), True
-        self.unwilling = self.draining | self.leaving
+        self.unwilling = (self.draining - self.indispensable) | self.leaving
 
     def blame_link(self, accuser: str, accused: str, now: float) -> None:
         """Sets aside one end of a link between two nodes that reach the leader.
@@ -348,6 +353,7 @@ class Membership:
             self._began_at += stalled_s * self.warming_up(now - stalled_s)
             for node in self.nodes.values():
                 node.heard_at = min(now, node.heard_at + stalled_s)
+                node.unread_s += stalled_s * ((node.reported_at or 0.0) < now - stalled_s / 2)
         self.health.tick(min(stalled_s, _PROBE_EVERY_S), self.up, lambda n: self.is_quiet(n, now))
         deadline = now - self.silence_s
         if self.warming_up(now) and self._rest_are_silent(deadline):
@@ -411,7 +417,10 @@ class Membership:
         self.leaving = frozenset(n for n, node in self.up.items() if node.report.is_leaving) - {
             *rest
         }
-        self.unwilling = self.draining | self.leaving
+        lacking = self._required[1] - sum(n.hello.memory_bytes for n in rest.values() if n.cores)
+        drained = (n for n in self.draining if n in self.up and self.up[n].cores and rest)
+        self.indispensable = frozenset(drained if lacking > 0 else ())
+        self.unwilling = (self.draining - self.indispensable) | self.leaving
         for case in (each for each in self.health.on_probation() if each.node in self.up):
             others = [node for name, node in rest.items() if name != case.node]
             if len(self.aside) < len(self.up) // _ASIDE_SHARE and self._suffice(others):
