@@ -17,7 +17,7 @@ They had one cause. A resume repeated the set-up, and then fitted saved values i
 A path is the shortest chain of names from a variable, such as `windows[3]._calc`. The resume follows the saved chain, so a new alias changes nothing. The set-up's object is used if it would be pickled from the same arguments. That one test covers plain objects, slots, deques, partials and random generators.
 Cells are objects of the graph. A frame does not show its own, so each is given a mark and found by `gc.get_referrers`. Buffers are saved by their memory, and views as an offset into it.
 A global variable is saved if the run has set it, or if code that the pickler has met names it. Saving all would fail a driver for an analysis function's database.
-The graph is also pickled once before the first step, so a refusal costs no timestep.
+The graph is also pickled once before the first step, so a refusal costs no timestep. Some objects pickle and cannot be opened, so a forked process opens each save that has a new class.
 
 The paths of the working folder, the program and the scratch folder are saved as marks. Any other absolute path comes back as it was, unless this node lacks it and the new set-up has put another in that variable, as with `mkdtemp`.
 
@@ -25,6 +25,7 @@ The paths of the working folder, the program and the scratch folder are saved as
 
 They are saved attribute by attribute, and those that fail a trial are *handles*. Most handles are made by the first calculation, so the set-up has none. A resume therefore repeats the last calculation while the set-up's files and folder are still there, compares the forces, and only then replaces the other attributes.
 For a subclass of the user's, that is the calculation of the library's class. Comparing the subclass's own refused metadynamics, whose last hill comes after the last calculation.
+A model of PyTorch or the like is left out for its size, unless the driver reaches its tensors, as an optimiser does. That must be saved as a fact: after a resume the tensors are copies, and the first try then took the model for unshared.
 A command that the loop sends to `calc.lmp` may act only later, so no comparison shows it. Such a use is refused before the first step.
 
 Making each handle afresh in every step was proposed, and would make a resume exact. It was rejected, since every run would then differ from plain ASE, and a self-consistent field would lose its warm start in each step. So a change below 0.01 eV/Å is still published, and not refused: otherwise no such run could survive a node.
@@ -45,6 +46,7 @@ A function that a step has made gets the present code of its name. Among several
 
 The gang gives each start the working folder of the last saved step. The set-up runs in one that looks like the program's own, and the saved files then replace what it has made.
 Elsewhere nothing has a copy. So whatever the repeated set-up is about to remove or truncate first gets a hard link, far up the user's tree, where `rmtree` does not reach. Moving the set-up's folders aside was rejected: the first run of a sweep makes the folder that all use. Its `mkdir` is made to succeed instead.
+A file that was born after the last save does not come back, but goes to `.NAME.unsaved`. A file that another program holds open at a place of its own is not put back. The first try counted a pool's workers among those, which had only inherited the driver's files.
 
 ## Atoms
 
@@ -54,6 +56,7 @@ Ids were matched by distance whenever the number of atoms changed. An entry in `
 
 - A set's order depends on the history of its table. Writing that table through `ctypes` could crash the process, so each save lays a set out as a restore would.
 - Settings of libraries other than those in `libraries.py` are not seen.
+- Before the first save nothing records what the run has done outside its working folder.
 - A step that 0.10.0 has saved is opened by that release's rules, in `earlier/`, once.
 
 ## Cost

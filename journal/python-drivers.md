@@ -3,6 +3,8 @@
 **Problem.** In a user's trial, 6 of 22 public projects drove ASE and 3 drove LAMMPS from Python. Neither could run. They should need about five lines, and a kill must change no byte.
 A Python stack cannot be saved, and a calculator may hold a process or a socket.
 
+This is the design of 0.10.0. [A driver's state is one graph](a-drivers-state.md) replaces what it says of matching objects, of edits, of calculators and of files.
+
 ## How a driver goes on
 
 | Option | Verdict |

@@ -195,6 +195,18 @@ VARIABLES = {
         "from lockstep.apps.lammps import library\nlibrary.load()",
         is_of_set_up=True,
     ),
+    "model that is trained": Part(
+        "weights@ = [Weights@()]; learner@ = small(@); learner@.calc = Learner@()\n"
+        "learner@.calc.model = {'layer': weights@[0]}",
+        "learner@.rattle(seed=step); energy@ = learner@.get_potential_energy(); weights@[0].n += 1",
+        "energy@",
+        "sys.modules['keras'] = types.ModuleType('keras')\n"
+        "Weights@ = sys.modules['keras'].Weights = type('Weights', (), dict(\n"
+        "    n=0, __module__='keras', __hash__=lambda self: 0))\n"
+        "class Learner@(EMT):\n    def calculate(self, *given):\n"
+        "        super().calculate(*given); self.results['energy'] += self.model['layer'].n",
+        is_of_set_up=True,
+    ),
     "made anew": Part(
         "knob@ = Knob@([0], np.zeros(1))\nreader@ = driver.made_anew((knob@.n[0] + knob@.a[0] "
         "for knob@ in itertools.repeat(knob@)))",

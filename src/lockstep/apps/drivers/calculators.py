@@ -36,6 +36,7 @@ class Saved(NamedTuple):
     handles: list[str]
     answer: Answer | None
     is_of_library: bool  # The answer is that of the library's class, below the user's own.
+    trained: tuple[str, ...] = ()
 
 
 class Calculators:
@@ -54,7 +55,8 @@ class Calculators:
             self._handles[key].add(_WHOLE)
         self._holed: dict[int, set[str]] = {key: set() for key in self._all}  # Only in part.
         self._seen: dict[int, set[tuple[str, type]]] = {key: set() for key in self._all}
-        self._trained: set[tuple[int, str]] = set()  # Models that the driver itself can change.
+        self._trained: dict[int, set[str]] = {key: set() for key in self._all}
+        """The models that the driver itself can change."""
         self._answers: dict[tuple[int, type], Answer] = {}
         for kind in {kind for each in self._all.values() for kind in self._layers(each)}:
             name = _method_of(kind)
@@ -97,7 +99,7 @@ class Calculators:
                 parts = self._setting.anchors.all_within([named[name]]).items()
                 is_shared = any(at in met and is_of_a_model(each) for at, each in parts)
                 if (is_shared or name in used) and self._can_save(named[name], False):
-                    self._trained.add((key, name))
+                    self._trained[key].add(name)
                     continue
                 is_drawn_from = name in read and isinstance(named[name], GeneratorType)
                 is_of_a_step = id(named[name]) not in self._setting.anchors.places
@@ -108,7 +110,7 @@ class Calculators:
                         "the driver uses it. If later steps do not depend on what the calculator "
                         "has been through, call driver.made_anew() on the calculator"
                     )
-        if any(name in self._handles[key] for key, name in self._trained):
+        if any(self._handles[key] & self._trained[key] for key in self._all):
             raise Unsaved("a model must be saved too")
 
     def reduce(self, value: Any) -> Reduced | None:
@@ -119,7 +121,8 @@ class Calculators:
         layers = self._layers(value)
         is_of_library = len(layers) > 1 and self._read_by(value).isdisjoint(self._unsaved(key))
         answer = self._answers.get((key, layers[-is_of_library])) if layers else None
-        saved = Saved(kept, sorted(handles), answer if self._unsaved(key) else None, is_of_library)
+        answer = answer if self._unsaved(key) else None
+        saved = Saved(kept, sorted(handles), answer, is_of_library, (*sorted(self._trained[key]),))
         place, methods = self._setting.anchors.places[key], type(value)
         return unpickling.made, (place,), (saved, methods), None, None, _fill
 
@@ -146,6 +149,7 @@ class Calculators:
         result, found = _collected(load)
         for calculator, saved in found:
             _take(calculator, saved)
+            self._trained[id(calculator)] = {*saved.trained}
             if saved.answer and id(calculator) in self._all:
                 kind = self._layers(calculator)[-saved.is_of_library]
                 self._answers[id(calculator), kind] = saved.answer
@@ -188,9 +192,7 @@ class Calculators:
         if self._can_save(value):
             return
         if self._can_save(value, minds_models=False):
-            self._handles[id(calculator)] |= {name} - {
-                n for k, n in self._trained if k == id(calculator)
-            }
+            self._handles[id(calculator)] |= {name} - self._trained[id(calculator)]
             return
         holes = [*self._holes_in(value, set())]
         is_within = all(each is not value and anchors.is_within(each, calculator) for each in holes)
