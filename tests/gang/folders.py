@@ -77,15 +77,15 @@ class Folders:
         self.step += 1
         return error
 
-    def fetch(self):
+    def fetch(self, client=None):
         """Returns what written/ then has."""
         (self.out / "results.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in self.lines))
-        RanksFiles(self.out).catch_up()
+        (client or RanksFiles(self.out)).catch_up()
         return contents_of(self.out / "written")
 
     def _analyse(self, pieces):
-        claims = [changed_files._claims_in(at, piece.get(CHANGES)) for at, piece in pieces]
-        verdicts = changed_files._settle([each for its in claims for each in its])
+        claims = [changed_files.claims_in(at, piece.get(CHANGES)) for at, piece in pieces]
+        verdicts = changed_files.settle([each for its in claims for each in its])
         shares = (changed_files._share_of(at, p.get(CHANGES), p, verdicts) for at, p in pieces)
         changed = [pair for share in shares for pair in zip(*share, strict=True)]
         changed.sort(key=lambda pair: (not pair[0].source, pair[0].name))

@@ -186,7 +186,7 @@ def test_a_file_that_steps_rewrite_gives_the_same_results_with_any_starts(folder
     for starts in ({0}, {0, 1, 2, 3}):
         for step in range(4):
             path = start(folders, step) if step in starts else folders.paths[0]
-            (path / "restart").write_text(f"{step} " * (step + 1))
+            (path / "restart").write_text(f"{step} {7**step % 100}")
             folders.end_step()
         results.append(contents_of(folders.out / "files"))
     assert results[0] == results[1]

@@ -176,19 +176,25 @@ def test_later_ranks_find_the_files_as_they_were_marked(tmp_path):
     assert (tmp_path / "out/results.jsonl").read_text().count('[["log"]]') == 3
 
 
-def test_a_local_run_keeps_what_ranks_write_once_they_have_left_a_step(tmp_path):
+def test_a_local_run_keeps_what_ranks_do_once_they_have_left_a_step(tmp_path):
     code = """
     def main(rank):
         for step in rank.steps():
             with open("log", "a") as log:
-                print(step.number, file=log)
-            if step.number == 1:
+                rank.number or print(step.number, file=log)
+            step.number or rank.number or Path("result").write_text("draft")
+            if step.number == 2:
                 break
             step.save("x", 0)
-        Path("report").write_text("done")
+        Path("ended").touch()
+        if not rank.number:
+            os.rename("result", "draft"), os.symlink("log", "latest")
     """
-    written = contents_of(run_locally(tmp_path, code, 9, ranks=1))
-    assert written == {"log": b"0\n", "log.after-last-step": b"0\n1\n", "report": b"done"}
+    written = run_locally(tmp_path, code, 9)
+    wanted = {"log": b"0\n1\n2\n", "ended": b"", "draft": b"draft", "latest": "log"}
+    assert contents_of(written) == wanted and lockstep.verify(written.parent).problems == []
+    (written / "log").unlink()
+    assert contents_of(run_locally(tmp_path, code, 9)) == wanted
 
 
 def test_a_name_may_have_the_greatest_length(folders):
@@ -225,7 +231,7 @@ def test_no_file_is_written_through_a_link(folders, tmp_path):
     (path / "a").symlink_to(outside)
     (folders.paths[1] / "a").mkdir(), (folders.paths[1] / "a/file").write_text("1")
     folders.end_step()
-    assert folders.fetch()["a/file"] == b"1" and not [*outside.iterdir()]
+    assert folders.fetch()["a.displaced/file"] == b"1" and not [*outside.iterdir()]
 
 
 def test_steps_that_are_computed_again_leave_their_files_in_superseded(cluster, local, tmp_path):
@@ -306,3 +312,72 @@ def test_a_new_run_in_an_emptied_folder_goes_back_to_its_own_saved_step(tmp_path
     (tmp_path / "mended").touch()
     written = run_locally(tmp_path, f"    NAME = 'new'{code}", 3, ranks=1)
     assert sorted(contents_of(written)) == ["new.0", "new.1", "new.2"]
+
+
+def test_an_edit_is_kept_while_a_client_follows_the_run(folders):
+    start(folders, 0), append(folders, log="0"), folders.fetch()
+    (client := ranks_files.RanksFiles(folders.out)).catch_up()
+    (folders.out / "written/log").write_text("0 mine")
+    append(folders, log="1")
+    assert sorted(folders.fetch(client).values()) == [b"0 mine", b"01"]
+
+
+def test_a_file_that_was_set_aside_outlasts_its_folder_s_name(folders):
+    (start(folders, 0) / "work").mkdir(), append(folders, **{"work/log": "old"})
+    (path := folders.start(1)).joinpath("work/log").write_text("new")
+    folders.look(), folders.end_step(), folders.fetch()
+    (path / "work").rename(path / "stage"), (path / "work").symlink_to("stage"), folders.end_step()
+    wanted = {"work": "stage", "work.displaced/log.before-step-1": b"old"}
+    assert folders.fetch().items() >= wanted.items()
+    assert not [*ranks_files.flaws(folders.out, reads=True)]
+
+
+def test_an_input_that_ranks_have_only_made_executable_can_be_changed(folders):
+    folders.inputs = {"solver": "old"}
+    (start(folders, 0) / "solver").chmod(0o755), folders.end_step()
+    for step, text in enumerate(["new", "newer"], 1):
+        (folders.home / "bundle-0/solver").write_text(text)
+        path = start(folders, step) / "solver"
+        assert (path.read_text(), path.stat().st_mode & 0o777) == (text, 0o755)
+        folders.end_step()
+
+
+@pytest.mark.parametrize("starts", [{0, 5, 6}, {0, 1, 4}], ids=str)
+def test_what_each_start_collects_anew_is_all_kept(folders, starts):
+    for step in range(7):
+        if step in starts:
+            path, rows = start(folders, step), []
+            (path / "log").write_text("")
+        rows.append(step), (path / "history").write_text(json.dumps(rows))
+        append(folders, log=str(step)), folders.fetch()
+    found = folders.fetch().items()
+    assert sorted(n for name, data in found if "hist" in name for n in json.loads(data)) == [
+        *range(7)
+    ]
+    assert sorted(b"".join(data for name, data in found if "log" in name).decode()) == [*"0123456"]
+
+
+def test_a_file_that_is_named_like_a_loaded_log_comes_back(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    code = """
+    LOG = open("log", "a")
+    def main(rank):
+        for step in rank.steps():
+            with open("log.0", "a") as own:
+                print(step.number, file=own), step.save("x", 0)
+    """
+    for steps in (1, 2):
+        written = run_locally(tmp_path, code, steps, ranks=1)
+    assert contents_of(written) == {"log.0": b"0\n1\n"}
+
+
+def test_a_read_of_a_stream_that_is_for_writing_is_no_failed_write(cluster, tmp_path):
+    code = """
+    import ctypes
+    def main(rank):
+        (libc := ctypes.CDLL(None)).fopen.restype = ctypes.c_void_p
+        libc.fgetc(log := ctypes.c_void_p(libc.fopen(b"log", b"a")))
+        for step in rank.steps():
+            libc.fputs(b".", log), os.path.exists("sets errno"), step.save("x", 0)
+    """
+    assert values(cluster.submit(gang(tmp_path, code, 1, 2, mpi=False))) == [[0], [0]]

@@ -59,8 +59,8 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
 
     changes = given(CHANGES) if CHANGES in piece else None
     files = {n: given(n) for n in sorted(piece) if n.startswith(FOLDER) and CHANGES in piece}
-    [claims] = recorder.call("files", _claims_in, (step.partition, changes))
-    [verdicts] = recorder.call("files", _settle, (joined(claims),))
+    [claims] = recorder.call("files", claims_in, (step.partition, changes))
+    [verdicts] = recorder.call("files", settle, (joined(claims),))
     verdicts = step._broadcast(step._next_label("the ranks' files"), verdicts)
     arguments = step.partition, changes, files, verdicts
     heads, data = recorder.call("files", _share_of, arguments, outputs=2)
@@ -72,7 +72,7 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
         task.builtin = True
 
 
-def _claims_in(partition: int, packed: Any) -> list[tuple[bytes, _Claimant]]:
+def claims_in(partition: int, packed: Any) -> list[tuple[bytes, _Claimant]]:
     if packed is None:
         return []
     own = msgspec.msgpack.decode(packed, type=Claims)
@@ -81,7 +81,7 @@ def _claims_in(partition: int, packed: Any) -> list[tuple[bytes, _Claimant]]:
     return [(n, _Claimant(partition, claim, n in changed)) for n, claim in sorted(claims.items())]
 
 
-def _settle(claims: list[tuple[bytes, _Claimant]]) -> _Verdicts:
+def settle(claims: list[tuple[bytes, _Claimant]]) -> _Verdicts:
     by_name = defaultdict[bytes, list[_Claimant]](list)
     for name, claimant in claims:
         by_name[name].append(claimant)
@@ -111,7 +111,7 @@ def _share_of(
     if packed is None:
         return [], []
     own, alone = msgspec.msgpack.decode(packed, type=Changes), _Verdict(partition)
-    share = [pair for pair in _paired(own) if verdicts.get(pair[0].name, alone) == alone]
+    share = [pair for pair in paired(own) if verdicts.get(pair[0].name, alone) == alone]
     for name, claim in own.claims.items():
         if (verdict := verdicts.get(name, alone)).is_whole and claim.nbytes > 0:
             suffix = f".from-partition-{partition}" * (verdict.writer != partition)
@@ -121,7 +121,7 @@ def _share_of(
     return [change for change, _ in share], [data for _, data in share]
 
 
-def _paired(own: Changes) -> Iterator[tuple[Change, bytes]]:
+def paired(own: Changes) -> Iterator[tuple[Change, bytes]]:
     parts = filter(None, own.data)
     for change in own.changes:
         its, left = [], change.given_bytes

@@ -3,7 +3,8 @@
 In reading order:
 
     Writing it                folder, output, table, file_errors
-    Files made of parts       joining, parts, whole_files, compressed, ranks_files, recipes
+    Files made of parts       joining, parts, whole_files, compressed, ranks_files, recipes,
+                              left_step
     Its figures               meter, spending, timeline
     A folder that has a past  histories, versions, aside
     Links out of it           data_link, linked_files

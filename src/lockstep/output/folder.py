@@ -42,6 +42,7 @@ DRAFTS = f"{HIDDEN}/drafts"
 SEALS = f"{HIDDEN}/seals.jsonl"
 JOINED = f"{HIDDEN}/joined.json"  # How far whole/ has come. Without it, that is made again.
 APPLIED = f"{HIDDEN}/applied.json"  # The same for written/.
+LEFT = f"{HIDDEN}/left"  # What a gang's ranks changed in a step that they left.
 UNSAVED = f"{HIDDEN}/unsaved"  # What a gang's ranks wrote in steps that failed.
 NOTES_OF_RANKS = tuple(
     f"{HIDDEN}/{name}" for name in ("lengths.jsonl", "written.jsonl", "ranks", "written.lock")

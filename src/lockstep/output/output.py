@@ -18,7 +18,16 @@ import msgspec
 
 from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.output import aside, folder, joining, linked_files, losses, ownership, steering
+from lockstep.output import (
+    aside,
+    folder,
+    joining,
+    left_step,
+    linked_files,
+    losses,
+    ownership,
+    steering,
+)
 from lockstep.output.aside import Aside
 from lockstep.output.due import Due
 from lockstep.output.due import read as read_due
@@ -60,6 +69,7 @@ class Output:
         self.table = Table(path)
         self._made_of_parts = WholeFiles(path), RanksFiles(path)
         self._catch_up()
+        self.take_left_step()
 
     def __enter__(self) -> Self:
         return self
@@ -165,6 +175,12 @@ class Output:
             self.join(msgspec.structs.replace(result, joined=joined), fill)
         else:
             losses.note_files(self.path, result.step, "")
+
+    def take_left_step(self) -> None:
+        """Once a local run's ranks have ended."""
+        if left_step.join(self.path):
+            self._forget_parts()
+            self._catch_up(again=True)
 
     def rejoin(self) -> None:
         self._catch_up(again=self._has_forgotten)

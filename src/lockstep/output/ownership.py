@@ -37,7 +37,7 @@ _HIDDEN_FILES = (
     *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
     *(folder.DATA_TURN, folder.FORKED, folder.JOINED, folder.ACCESS_PATH, aside.DRAFT),
     *(f"{folder.HIDDEN}/{name}" for name in (folder.VALUES, folder.SWEEP_TABLE)),
-    *(folder.UNSAVED, *folder.NOTES_OF_RANKS),
+    *(folder.LEFT, folder.UNSAVED, *folder.NOTES_OF_RANKS),
     *(folder.APPLIED, folder.DUE, folder.LOST, pending.LOCK, MEMBER, _OF_A_SWEEP),
 )
 

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from lockstep import durable
 from lockstep.errors import check_format
-from lockstep.output import folder, recipes
+from lockstep.output import folder, left_step, recipes
 from lockstep.output.recipes import Recipe
 from lockstep.protocol.file_changes import with_suffix
 
@@ -32,20 +32,28 @@ class _Progress(Struct):
     names: set[str] = set()  # The other files in the folder are the user's.
     stamps: dict[str, list[int]] = {}  # The size and time of each that is right after that step.
     lacking: set[str] = set()  # Those whose earlier changes the folder has not.
+    has_left: bool = False  # It also has the changes of a step that the ranks left.
     format: int = _FORMAT
 
 
 class RanksFiles:
     def __init__(self, out: Path) -> None:
         self._out, self._folder, self._progress = out, out / folder.WRITTEN, _read_progress(out)
-        self._has_looked = False
+        self._has_looked = self._has_displaced = False
 
     def catch_up(self, again: bool = False) -> None:
         """With results.jsonl. `again` is for when that has changed other than at its end."""
         progress, last = self._progress, folder.last_step(self._out)
         again |= last < progress.step or not (self._has_looked or self._is_as_left())
-        self._has_looked, after = True, -1 if again else progress.step
+        again |= progress.has_left and last > progress.step
+        after = -1 if again else progress.step
         due, is_complete = recipes.read(self._out, after, () if again else None)
+        if self._has_looked:  # No crash can explain a change since then.
+            progress.names -= {name for name in due if self._is_edited(name)}
+        self._has_looked, self._has_displaced = True, False
+        progress.has_left = (
+            left_step.file_in(self._out).exists() if after < 0 else progress.has_left
+        )
         if due:
             self._put_away_files_of_ranks()
         if new := {name for name in due.keys() - progress.names if not self._exists(name)}:
@@ -69,6 +77,8 @@ class RanksFiles:
         if due or stale or (again and progress.names):
             self._sync({*due, *stale})
             self._note_progress()
+        if self._has_displaced and not again:
+            self.catch_up(again=True)
 
     def forget(self) -> None:
         """Before an earlier step gets its changes, so that no crash leaves those out."""
@@ -84,6 +94,10 @@ class RanksFiles:
             due = recipes.read(self._out, progress.step, ())[0]
             progress.names -= {n for n in others - due.keys() if self._exists(n)}
         return not others and all(map(self._exists, progress.names))
+
+    def _is_edited(self, name: str) -> bool:
+        was = self._progress.stamps.get(name)
+        return was is not None and self._exists(name) and _stamp(self._path(name)) != was
 
     def _note_progress(self) -> None:
         progress = self._progress
@@ -149,6 +163,7 @@ class RanksFiles:
         if not (is_file and recipe.fits(path)):
             base = base if builds_on_folder or recipe.base != name else None
             if not (is_ours and base == path and recipe.add_to(path)):
+                progress.stamps |= {name: _stamp(path) or []} if is_ours else {}
                 if not (base or recipe.may_be_whole):
                     return False
                 self._folder.mkdir(exist_ok=True)
@@ -188,7 +203,9 @@ class RanksFiles:
             aside = with_suffix(os.fsencode(name), f".before-step-{step}-{os.urandom(2).hex()}")
             self._path(name).rename(self._path(os.fsdecode(aside)))
             progress = self._progress
-            progress.names -= {n for n in progress.names if f"{n}/".startswith(f"{name}/")}
+            within = {each for each in progress.names if each.startswith(f"{name}/")}
+            self._has_displaced |= bool(within)
+            progress.names -= {name, *within}
             progress.stamps = {
                 n: each for n, each in progress.stamps.items() if n in progress.names
             }

@@ -3,17 +3,18 @@
 import json
 import os
 import shutil
-from collections.abc import Container, Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path, PurePath
 from typing import NamedTuple
 
 import xxhash
 
-from lockstep.output import folder
+from lockstep.output import folder, left_step
 from lockstep.protocol import file_changes
 from lockstep.protocol.file_changes import Change
 
 _READ_BYTES = 1 << 20
+_DISPLACED = ".displaced"
 
 
 class _Part(NamedTuple):
@@ -86,13 +87,15 @@ class Recipe(NamedTuple):
 
 
 def read(
-    out: Path, after: int, in_full: Container[str] | None = None
+    out: Path, after: int, in_full: Collection[str] | None = None
 ) -> tuple[dict[str, Recipe], bool]:
     """By name, from the steps after that one. It also says whether all their files were there.
 
     If only some names are wanted `in_full`, the others have just their last change.
     """
-    recipes, is_complete = dict[str, Recipe](), True
+    recipes, replaced, is_complete = dict[str, Recipe](), dict[str, Recipe](), True
+    if in_full is not None:
+        in_full = {*in_full, *(name.replace(f"{_DISPLACED}/", "/") for name in in_full)}
     for path in _files_of_changes(out, after):
         try:
             with path.open("rb") as file:
@@ -104,15 +107,28 @@ def read(
             name, source = _name(change.name), _name(change.source)
             if name is None or (source and name in recipes):  # Several nodes may set one aside.
                 continue
+            if change.is_whole and name in recipes:
+                replaced[name] = recipes[name]
             if change.is_whole:
                 recipes[name] = Recipe(None, [])
             elif source:
-                base, parts = recipes.get(source) or Recipe(source, [])
+                older = replaced.get(source)
+                is_older = older is not None and older.change.digest == change.digest
+                base, parts = (older if is_older else recipes.get(source)) or Recipe(source, [])
                 recipes[name] = Recipe(base, [*parts])
             elif in_full is not None and name not in in_full:
                 recipes[name] = Recipe(name, [])
             recipes.setdefault(name, Recipe(name, [])).parts.append(_Part(change, path, offset))
-    return recipes, is_complete
+    return {_place_of(name, recipes): each for name, each in recipes.items()}, is_complete
+
+
+def _place_of(name: str, recipes: dict[str, Recipe]) -> str:
+    """A file or a link may have taken its folder's name, where ranks did not know of it."""
+    change, at = recipes[name].change, 0
+    while (change.digest or change.link is not None) and (at := name.find("/", at + 1)) > 0:
+        if (above := recipes.get(name[:at])) and (above.change.digest or above.change.link):
+            return f"{name[:at]}{_DISPLACED}{name[at:]}"
+    return name
 
 
 def _name(given: bytes) -> str | None:
@@ -122,7 +138,7 @@ def _name(given: bytes) -> str | None:
 
 
 def _files_of_changes(out: Path, after: int) -> list[Path]:
-    found = []
+    found = [left] if after < 0 and (left := left_step.file_in(out)).exists() else []
     for line, _ in folder.lines_backwards(out / folder.RESULTS):
         if (step := folder.step_of(line)) is not None and step <= after:
             break

@@ -32,8 +32,10 @@ class Life(IntEnum):
     """What steps have done to a file since it was made."""
 
     NEW = 0
-    GROWN = 1
-    REWRITTEN = 2
+    GROWN = 1  # They have only added to it.
+    LENGTHENED = 2  # They have also rewritten it, each time longer.
+    REWRITTEN = 3
+    REGROWN = 4  # It has become longer since.
 
 
 class Sharing(IntEnum):
@@ -58,6 +60,7 @@ class Entry(Struct, frozen=True, array_like=True, omit_defaults=True):
     maker: Maker = Maker.STEP
     link: bytes = b""  # A link's text. For a file with hard links, the first of its names.
     is_to_input: bool = False  # The link leads to the program's own copy of what its text names.
+    is_as_given: bool = False  # It has an input's bytes, with another mode or further names.
 
     def rank(self) -> tuple[int, int, bytes, int, Kind, bytes]:
         """The higher counts. Of one launch's nodes, all may open what one writes."""

@@ -151,6 +151,7 @@ def run_local(
             collector = Collector(leader, status, output, follow=True)
             collector.collect(observe=observe_all, stop=stopped)
             wind_up(leader, collector, out)
+        output.take_left_step()
         prints.flush(status.record.id)
         cores = sum(each / options.slow.get(node, 1) for node, each in enumerate(shape.node_cores))
         summary = collector.summarise(

@@ -3,5 +3,6 @@
 That a step's bytes are in its files   jobs, timers, streams, descriptors, audit, compressed,
                                        closed_look, mending, writes
 The working folder                     working_folder, tree, building, stand_ins, versions,
-                                       watch, carried, holding, luggage, earlier_releases
+                                       watch, carried, afresh, holding, luggage,
+                                           earlier_releases
 """

@@ -12,6 +12,7 @@ from msgspec import structs
 
 from lockstep.protocol.file_changes import Change, Changes, Claim, with_suffix
 from lockstep.protocol.saved_folder import CHUNK_BYTES, DIGEST_BYTES, Entry, Kind, Life, Maker
+from lockstep.worker.gang.files import afresh
 from lockstep.worker.gang.files.building import Saved, entries_for_later_ranks
 from lockstep.worker.gang.files.holding import Holding
 from lockstep.worker.gang.files.tree import OUTSIDE, Tree
@@ -43,6 +44,7 @@ class CarriedFolder:
         self._shared: set[bytes] = set()
         self._claims = {partition: dict[bytes, Claim]() for partition in holdings}
         self._cleared: set[bytes] = set()  # The start has removed them, or begun them afresh.
+        self._suspects: dict[bytes, Entry] = {}  # Their next change will tell.
         self._marked: dict[bytes, Version] | None = None
         for partition, holding in holdings.items():
             self._take_over(partition, holding, saved)
@@ -71,17 +73,16 @@ class CarriedFolder:
         entries = ((name, version.entry) for name, version in self._watch.saved.items())
         return [n for n, each in entries if each.kind is Kind.LINK and each.maker is Maker.BOTH]
 
-    def unsaved(self) -> Iterator[tuple[bytes, bool]]:
-        """The files with bytes that no step has saved, each with whether its name is new."""
-        for name, version in self._watch.changed.items():
-            saved = self._watch.saved.get(name, ABSENT)
-            if version.entry.nbytes and version.entry.digest != saved.entry.digest:
-                yield name, saved is INPUT or not saved.entry.kind
+    def unsaved(self) -> Iterator[bytes]:
+        """The files with bytes that no step has saved."""
+        for name, (entry, *_) in self._watch.changed.items():
+            if entry.nbytes and entry.digest != self._watch.saved.get(name, ABSENT).entry.digest:
+                yield name
 
     def touched(self) -> list[bytes]:
         """The files that may have changed since the last step, without a `look`."""
         watch, found = self._watch, self._tree.scan()
-        names = {name for name, _ in (*(found.items() - watch.stamps.items()), *self.unsaved())}
+        names = {name for name, _ in found.items() - watch.stamps.items()}.union(self.unsaved())
         files = (name for name in names & found.keys() if stat.S_ISREG(found[name].mode))
         return sorted(n for n in files if not (_is_hidden(n) or watch.is_stand_in(found[n])))
 
@@ -170,8 +171,8 @@ class CarriedFolder:
         saved, now = watch.saved.get(name, ABSENT), watch.changed[name]
         holding, claims = self.holdings[holder], self._claims[holder]
         is_changed, is_published = not now.entry.is_like(saved.entry), not _is_hidden(name)
-        is_aside = is_changed and name not in claims and self._is_begun_afresh(name, saved, now)
-        is_aside = is_aside and is_published and saved.entry.digest not in contents
+        old = self._begun_afresh(name, saved, now, name not in claims) if is_changed else None
+        old = old if old and is_published and old.digest not in contents else None
         before = holding.index.entries.get(name)
         if self._marked is not None:
             marked = self._marked.get(name, saved)
@@ -181,7 +182,7 @@ class CarriedFolder:
                 holding.index.marked[name], holding.has_changed = entry, True
         if is_changed or now.entry.maker != saved.entry.maker:
             entry = self._entry(name, saved, now, step, holding)
-            entry = structs.replace(entry, life=Life.NEW) if is_aside else entry
+            entry = structs.replace(entry, life=Life.GROWN) if old else entry
             holding.index.entries[name], self._holders[name] = entry, holder
         else:
             entry = structs.replace(saved.entry, changed_ns=now.entry.changed_ns)
@@ -190,8 +191,8 @@ class CarriedFolder:
                 holding.index.entries[name] = structs.replace(entry, chunks=before.chunks)
         holding.has_changed |= holding.index.entries.get(name) != before
         watch.saved[name] = now if now is INPUT else now._replace(entry=entry)
-        if is_aside:
-            aside, old = with_suffix(name, f".before-step-{self._since}"), saved.entry
+        if old:
+            aside = with_suffix(name, f".before-step-{self._since}")
             yield Change(aside, old.digest, old.nbytes, _is_executable(old), (), source=name), []
         is_spent = saved is INPUT and not entry.kind and name not in watch.unpublished
         if is_published and (is_changed or name in self._due) and not is_spent:
@@ -200,27 +201,33 @@ class CarriedFolder:
             yield self._change(name, ABSENT if now is INPUT else now)
             watch.unpublished.discard(name)
 
-    def _is_begun_afresh(self, name: bytes, saved: Version, now: Version) -> bool:
-        """By these ranks, where an unbroken run would have added to it."""
-        is_file = now.entry.kind is Kind.FILE
-        if not saved.entry.nbytes or name not in self._earlier or (is_file and now.continues):
-            return False
+    def _begun_afresh(
+        self, name: bytes, saved: Version, now: Version, is_first: bool
+    ) -> Entry | None:
+        """The version that these ranks have dropped, where an unbroken run would have kept it."""
+        old, is_file = saved.entry, now.entry.kind is Kind.FILE
+        if not is_first:  # One step's file that then grows was no file to rewrite.
+            suspect = self._suspects.pop(name, None)
+            return suspect if now.entry.nbytes > old.nbytes else None
+        if not old.nbytes or name not in self._earlier or (is_file and now.continues):
+            return None
         if name in self._cleared or self._tree.is_of_a_log(name):
-            return True
-        life = saved.entry.life
-        return is_file and (life is Life.GROWN or (life is Life.NEW and name in self._watch.open))
+            return old
+        if is_file and afresh.breaks_habit(old, now.entry, name in self._watch.open):
+            return old
+        if is_file and old.life is Life.NEW:
+            self._suspects[name] = old
+        return None
 
     def _entry(
         self, name: bytes, saved: Version, now: Version, step: int, holding: Holding
     ) -> Entry:
         """The holding gets its chunks."""
-        old, new, life = saved.entry, now.entry, Life.NEW
+        old, new = saved.entry, now.entry
         for digest in new.digests():
             if not holding.has(digest):
                 holding.add(digest, self._watch.chunks[digest])
-        if old.kind is new.kind is Kind.FILE:
-            has_grown = 0 < old.nbytes < new.nbytes
-            life = Life(max(old.life, has_grown)) if now.continues else Life.REWRITTEN
+        life = afresh.life_after(old, now, name not in self._claims[self._holder_of(name)])
         is_shared = old.is_shared or name in self._shared
         return structs.replace(new, since=self._since, step=step, life=life, is_shared=is_shared)
 

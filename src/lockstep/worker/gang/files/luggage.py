@@ -51,7 +51,7 @@ def pack(
     """Adds to the ranks' pieces. What a start or a replay has written goes with the next step."""
     savers = [each for each in reports if each.pieces is not None]
     if not savers and all(each.has_left for each in reports):
-        folder.require_saved()
+        folder.leave_step()
     if not (folder.carried and savers) or turn.is_replay:
         return
     changes = folder.end_step(turn.step)

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import re
 import shutil
 import stat
 import time
@@ -20,13 +21,26 @@ class Tree:
     """`top` mirrors the `bundle`, and `path` the folder of the program's own file."""
 
     def __init__(
-        self, top: Path, bundle: Path, program: Path, scratch: Path, logs: set[Path], node: int
+        self,
+        top: Path,
+        bundle: Path,
+        program: Path,
+        scratch: Path,
+        logs: dict[Path, bool],
+        node: int,
     ) -> None:
-        """The program has opened the `logs` while it loaded, so each node has its own."""
+        """The program has opened the `logs` while it loaded, so each node has its own.
+
+        Each says whether it rotates.
+        """
         self.top, self.path = top, top / program.relative_to(bundle)
         self._bundle, self._program, self._scratch = bundle, program, scratch
         self._prefix = b"" if program == bundle else os.fsencode(program.relative_to(bundle)) + b"/"
-        self._logs = {os.fsencode(os.path.relpath(each, program)) for each in logs}
+        self._logs = {
+            os.fsencode(os.path.relpath(path, program)): its for path, its in logs.items()
+        }
+        forms = (re.escape(log) + rb"(\.\d[\d_-]*)?" * its for log, its in self._logs.items())
+        self._of_a_log = re.compile(rb"(%s)(\.from-node-\d+)?" % b"|".join(forms))
         self._suffix = f".from-node-{node}".encode() * (node > 0)
         self.inputs = {
             name: stamp
@@ -49,8 +63,8 @@ class Tree:
         return self._program / os.fsdecode(name)
 
     def is_of_a_log(self, name: bytes) -> bool:
-        """Also a further file of such a log."""
-        return any((name + b".").startswith(each + b".") for each in self._logs)
+        """Also a further file of one that rotates."""
+        return bool(self._logs and self._of_a_log.fullmatch(name))
 
     def give_input(self, name: bytes, as_link: bool = False) -> None:
         source, target = self.input_of(name), self.path / os.fsdecode(name)

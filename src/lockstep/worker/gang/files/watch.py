@@ -46,6 +46,16 @@ class Watch:
         self._doubtful -= self._stand_ins
         self._twins = _twins(stamps)
 
+    def renew_inputs(self) -> None:
+        """A resume may bring other bytes for one of which ranks have changed only the mode."""
+        for name, (entry, *_) in self.saved.items():
+            if entry.is_as_given and name in self._tree.inputs and name not in self._stand_ins:
+                with (path := self._tree.path_of(name)).open("rb") as file:
+                    if not self._has_bytes_of_input(name, file.fileno()):
+                        path.unlink()
+                        self._tree.give_input(name)
+                        path.chmod(entry.mode)
+
     def now(self, name: bytes) -> Version:
         return self.changed.get(name) or self.saved.get(name, ABSENT)
 
@@ -118,7 +128,10 @@ class Watch:
         with self._tree.path_of(name).open("rb") as file:
             if self._has_writer(fd := file.fileno(), name):
                 self.open.add(name)
-            if saved is INPUT and not twin and self._is_the_input(name, fd, stamp):
+            was_given = saved is INPUT or saved.entry.is_as_given
+            is_as_given = was_given and self._has_bytes_of_input(name, fd)
+            is_plain = saved is INPUT and not twin
+            if is_as_given and is_plain and self._tree.inputs[name].mode == stamp.mode:
                 return INPUT
             lacks = lacks_for(name, stamp)
             if not lacks and stamp.nbytes == saved.entry.nbytes:
@@ -131,7 +144,8 @@ class Watch:
                 if differs or is_whole or not lacks or lacks(digest):
                     self.chunks.setdefault(digest, chunk)
 
-            return _with_twin(versions.read(fd, saved, take), twin)
+            version = _with_twin(versions.read(fd, saved, take), twin)
+        return version._replace(entry=structs.replace(version.entry, is_as_given=is_as_given))
 
     def _has_writer(self, fd: int, name: bytes) -> bool:
         if self._tree.has_leases:
@@ -140,9 +154,8 @@ class Watch:
             self._written = versions.written_by_ranks()
         return os.fsencode(self._tree.path_of(name)) in self._written
 
-    def _is_the_input(self, name: bytes, fd: int, stamp: Stamp) -> bool:
-        given = self._tree.inputs[name]
-        if (given.mode, given.nbytes) != (stamp.mode, stamp.nbytes):
+    def _has_bytes_of_input(self, name: bytes, fd: int) -> bool:
+        if (given := self._tree.inputs.get(name)) is None or given.nbytes != os.fstat(fd).st_size:
             return False
         with self._tree.input_of(name).open("rb") as source:
             return versions.read(source.fileno()).entry.digest == versions.read(fd).entry.digest

@@ -6,10 +6,8 @@ See journal/the-folder-is-part-of-the-step.md.
 
 import contextlib
 import fcntl
-import filecmp
 import functools
-import itertools
-import logging
+import logging.handlers
 import os
 import shutil
 import stat
@@ -28,7 +26,7 @@ from lockstep.folders import remove_tree
 from lockstep.linux import syscalls
 from lockstep.model.packs import Chunks
 from lockstep.protocol.confinement import MEMORY_VARIABLE
-from lockstep.protocol.file_changes import Changes, with_suffix
+from lockstep.protocol.file_changes import Changes
 from lockstep.protocol.gang import (
     INDEX,
     PACK,
@@ -39,7 +37,7 @@ from lockstep.protocol.gang import (
     dealt,
 )
 from lockstep.protocol.layout import unpack_indices
-from lockstep.protocol.saved_folder import CHUNK_BYTES, Entry, Index
+from lockstep.protocol.saved_folder import Entry, Index
 from lockstep.worker.gang.baton import native
 from lockstep.worker.gang.files import building, earlier_releases
 from lockstep.worker.gang.files.building import Peers
@@ -81,14 +79,18 @@ class WorkingFolder:
             fd for fd in opened if not self._keeps_logs and self._is_log(fd, opened[fd])
         ]
         self._logs = {path for fd, path in opened.items() if fd not in self.printed}
+        kinds = logging.handlers.BaseRotatingHandler
+        self._rotating = {
+            Path(each.baseFilename) for each in _handlers() if isinstance(each, kinds)
+        }
         self._tree = self._tree_at(top := top_of(bundle, gang))
         self._stand_ins, self._shelf = StandIns(top.parent), Shelf(gang, launch.node)
-        self._writes = self._writes_in(top)
+        self._writes = self._writes_in(self._tree)
         self.carried: CarriedFolder | None = None
         self.notes: Path | None = None  # Of an earlier release, if its files are taken over.
         self._first: dict[bytes, Stamp] = {}  # The folder as it was built, if it is not carried.
         self._replaceable: set[str] = set()
-        self._is_starting = True
+        self._is_starting, self._next_step = True, launch.first_new
 
     def build(self, pieces: Mapping[int, Blocks]) -> None:
         """From this node's pieces and, in fences, those of all others."""
@@ -120,6 +122,7 @@ class WorkingFolder:
             tree, watch, saved, holdings, self._writes, partition_of, since
         )
         self._replaceable = {str(tree.path_of(name)) for name in self.carried.links_of_starts()}
+        watch.renew_inputs()
         syscalls.return_freed_memory()
 
     def is_blank(self) -> bool:
@@ -167,7 +170,7 @@ class WorkingFolder:
             if marks:
                 self.carried.mark()
             self._is_starting = False
-            lost = (name for name, _ in self.carried.unsaved() if name.startswith(OUTSIDE))
+            lost = (name for name in self.carried.unsaved() if name.startswith(OUTSIDE))
         if not self._launch.is_trial and (name := min(lost, default=None)):
             raise ProgramError(
                 f"a rank has written {os.fsdecode(name)}, which would be lost: only files that "
@@ -179,19 +182,23 @@ class WorkingFolder:
         assert self.carried
         changes = self.carried.end_step(step)
         self._shelf.clear(step)
+        self._next_step = step + 1
         return changes
 
-    def require_saved(self) -> None:
-        """After the last turn, if that has ended no step. Only a local run has a place for them."""
-        for name, is_new in self.carried.unsaved() if self.carried else ():
-            if not self._written:
-                raise ProgramError(
-                    f"a rank has written {os.fsdecode(name)} in a step that it then left, so the "
-                    "file would be lost: end the step first, or leave the loop when "
-                    "rank.steps() ends"
-                )
-            kept_as = name if is_new else with_suffix(name, ".after-last-step")
-            _add(self._tree.path_of(name), self._written, kept_as)
+    def leave_step(self) -> None:
+        """After the last turn, if that has ended no step. Only a local run has a place for it."""
+        if self.carried and self._written:
+            changes = self.carried.end_step(self._next_step)
+            (home := earlier_releases.notes_of(self._written) / "left").mkdir(exist_ok=True)
+            for partition, its in changes.items():
+                path = home / f"{self._next_step}.{partition}"
+                durable.replace_file(path, msgspec.msgpack.encode(its))
+            durable.sync(home.parent)
+        elif self.carried and (name := min(self.carried.unsaved(), default=None)):
+            raise ProgramError(
+                f"a rank has written {os.fsdecode(name)} in a step that it then left, so the file "
+                "would be lost: end the step first, or leave the loop when rank.steps() ends"
+            )
 
     def salvage(self) -> str:
         """In a local run, keeps what a broken turn has written, such as a crash's dump.
@@ -213,10 +220,11 @@ class WorkingFolder:
             subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd="/", env=variables)
 
     def _tree_at(self, top: Path) -> Tree:
-        return Tree(top, self._bundle, self._program, self._scratch, self._logs, self._launch.node)
+        logs = {path: path in self._rotating for path in self._logs}
+        return Tree(top, self._bundle, self._program, self._scratch, logs, self._launch.node)
 
-    def _writes_in(self, top: Path) -> Writes:
-        return Writes(self._scratch.resolve() / f"node-{self._launch.node}", top)
+    def _writes_in(self, tree: Tree) -> Writes:
+        return Writes(self._scratch.resolve() / f"node-{self._launch.node}", tree.top, tree.path)
 
     def _give_inputs(self, saved: Mapping[bytes, Entry]) -> None:
         """Ranks that write nothing need no copies."""
@@ -226,7 +234,7 @@ class WorkingFolder:
         except OSError:  # A full disk must not stop such ranks.
             remove_tree(self._tree.top, ignore_errors=True)
             self._tree = self._tree_at(self._scratch / f"{WORKING_PREFIX}{self._launch.node}")
-            self._writes = self._writes_in(self._tree.top)
+            self._writes = self._writes_in(self._tree)
             give(self._tree)
 
     def _holding(self, partition: int, blocks: Blocks) -> Holding:
@@ -245,7 +253,7 @@ class WorkingFolder:
 
     def _move_handlers(self) -> None:
         """A rotating log opens its next file by the path that it had as the program loaded."""
-        for handler in (each() for each in logging._handlerList):  # type: ignore[attr-defined]
+        for handler in _handlers():
             path, top = Path(getattr(handler, "baseFilename", "")), self._tree.top
             if path.is_relative_to(self._bundle) and not path.is_relative_to(top):
                 moved = top / path.relative_to(self._bundle)
@@ -285,6 +293,10 @@ def top_of(bundle: Path, gang: str) -> Path:
     return Path(os.environ["TMPDIR"] if is_confined else bundle).resolve() / (WORKING_PREFIX + gang)
 
 
+def _handlers() -> list[Any]:
+    return [each() for each in logging._handlerList]  # type: ignore[attr-defined]
+
+
 def _chunks(holding: Holding, blocks: Blocks) -> Chunks:
     new = holding.new_packs
     return Chunks(
@@ -297,18 +309,6 @@ def _partitions_of_ranks(launch: Launch, partitions: list[int]) -> dict[int, int
     ranks = [rank for rank, node in enumerate(unpack_indices(launch.owners)) if node == launch.node]
     hands = zip(ranks, dealt(partitions, len(ranks)), strict=True)
     return {rank: (hand or partitions)[0] for rank, hand in hands}
-
-
-def _add(source: Path, folder: Path, name: bytes) -> None:
-    """Another file of that name stays, as of another node."""
-    for number in itertools.count():
-        target = folder / os.fsdecode(with_suffix(name, f".{number}" * (number > 0)))
-        target.parent.mkdir(parents=True, exist_ok=True)
-        with contextlib.suppress(FileExistsError), source.open("rb") as file:
-            durable.write_file(target, iter(functools.partial(file.read, CHUNK_BYTES), b""))
-        if target.is_file() and filecmp.cmp(source, target, shallow=False):
-            durable.sync(target.parent)
-            return
 
 
 def _put(source: Path, target: Path) -> None:

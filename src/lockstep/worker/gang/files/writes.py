@@ -18,10 +18,10 @@ _NOT_SAVED = "so the step is not saved"
 class Writes:
     """For one launcher."""
 
-    def __init__(self, scratch: Path, top: Path) -> None:
+    def __init__(self, scratch: Path, top: Path, working: Path) -> None:
         """Files below `top` count, and restart files in the node's `scratch`."""
         self._notes, self._scratch, self._top = scratch.with_suffix(".writes"), scratch, top
-        self._was_full = False
+        self._working, self._was_full = working, False
         self._failure: OSError | None = None
         self.writers: dict[int, int] = {}  # By inode: the last rank to open it in this turn.
         self.shared: set[int] = set()  # The inodes that several have opened.
@@ -50,7 +50,7 @@ class Writes:
         for *numbers, path in _NOTE.findall(notes):
             error, rank, inode = map(int, numbers)
             if error:
-                name = os.fsdecode(path).removeprefix(f"{self._top}/") or "a file"
+                name = os.fsdecode(path).removeprefix(f"{self._working}/") or "a file"
                 text = f"{os.strerror(error)}, as rank {rank} wrote {name}, {_NOT_SAVED}"
                 self._failure = self._failure or OSError(error, text)
             else:

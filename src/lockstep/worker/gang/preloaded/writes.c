@@ -24,7 +24,7 @@ int _IO_fflush(FILE *);
 void _IO_list_lock(void), _IO_list_unlock(void);
 
 static const char *rank, *notes, *restarts, *folder;  // NULL unless this process takes notes.
-static char is_noted_fd[DESCRIPTORS_MAX];
+static char is_noted_fd[DESCRIPTORS_MAX], is_misread[DESCRIPTORS_MAX];
 
 // A rank calls it again, once it has set the variable. That has these four as its lines.
 __attribute__((constructor)) void lockstep_begin_noting(void) {
@@ -60,7 +60,7 @@ static int note(int error, ino_t inode, int fd, const char *name) {
 
 void lockstep_note_writer(int fd, uintmax_t inode) {
     int counts = folder && note(0, inode, fd, NULL);
-    if (fd < DESCRIPTORS_MAX) is_noted_fd[fd] = counts;
+    if (fd < DESCRIPTORS_MAX) is_noted_fd[fd] = counts, is_misread[fd] = 0;
 }
 
 static int is_of_the_disk(int error) {
@@ -119,9 +119,27 @@ int close(int fd) { return closed(fd, __close(fd)); }
 
 // The C library's streams write by calls of its own. They remember a failure, but not its cause.
 static void note_if_failed(FILE *stream) {
-    if (folder && __fwritable(stream) && stream->_flags & _IO_ERR_SEEN && stream->_fileno >= 0)
-        note(is_of_the_disk(errno) ? errno : EIO, 0, stream->_fileno, NULL);
+    int fd = stream->_fileno;
+    if (!folder || !__fwritable(stream) || !(stream->_flags & _IO_ERR_SEEN) || fd < 0) return;
+    if (is_of_the_disk(errno)) note(errno, 0, fd, NULL);
+    else if (errno != EBADF && !(fd < DESCRIPTORS_MAX && is_misread[fd])) note(EIO, 0, fd, NULL);
 }
+
+// Reading a stream that is only for writing sets the same flag.
+static void before_reading(FILE *stream) {
+    if (folder && !__freadable(stream) && (unsigned)stream->_fileno < DESCRIPTORS_MAX) is_misread[stream->_fileno] = 1;
+}
+
+#define WATCH_READ(type, name, parameters, arguments)  \
+    type name parameters {                             \
+        NEXT(name);                                    \
+        return before_reading(stream), next arguments; \
+    }
+
+WATCH_READ(int, fgetc, (FILE *stream), (stream))
+WATCH_READ(int, getc, (FILE *stream), (stream))
+WATCH_READ(char *, fgets, (char *into, int room, FILE *stream), (into, room, stream))
+WATCH_READ(size_t, fread, (void *into, size_t size, size_t count, FILE *stream), (into, size, count, stream))
 
 // Returns what a flush of the stream does.
 int lockstep_check_stream(FILE *stream) {
