@@ -192,13 +192,14 @@ def test_a_file_that_steps_rewrite_gives_the_same_results_with_any_starts(folder
     assert results[0] == results[1]
 
 
+@pytest.mark.parametrize("cells", [2, 4])
 @pytest.mark.parametrize("mode", "aw")
-def test_only_a_trajectory_that_is_begun_afresh_is_set_aside(folders, mode):
+def test_only_a_trajectory_that_is_begun_afresh_is_set_aside(folders, mode, cells):
     for step in range(2):
         with Trajectory(folders.start(step) / "md.traj", mode) as frames:
             folders.look()
             for number in range(3 + step):
-                (atoms := bulk("Cu").repeat(4)).rattle(seed=9 * step + number)
+                (atoms := bulk("Cu").repeat(cells)).rattle(seed=9 * step + number)
                 frames.write(atoms)
         folders.end_step()
     lengths = {n: len(read(folders.out / "written" / n, ":", "traj")) for n in folders.fetch()}

@@ -19,7 +19,7 @@ from lockstep.worker.gang import proc
 from lockstep.worker.gang.files import descriptors
 
 _PAGE_BYTES, _PAGE_DIGEST_BYTES = 4096, 8
-_HEAD_BYTES, _END_BYTES = 128, 1024
+_HEAD_BYTES, _END_BYTES, _SAMPLE_BYTES = 128, 1024, 64
 _GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
 _SKIPPED = (WORKING_PREFIX.encode(), b"__pycache__")
 
@@ -41,7 +41,7 @@ class Stamp(NamedTuple):
 
 
 class Sample(NamedTuple):
-    """Bytes that stay in place when a file grows, although its format changes others."""
+    """Most of a file's samples stay in place when it grows, whatever its format rewrites."""
 
     at: int
     nbytes: int
@@ -51,7 +51,7 @@ class Sample(NamedTuple):
 class Version(NamedTuple):
     entry: Entry = GONE
     pages: tuple[bytes, ...] = ()  # For each chunk: the digests of its pages, joined.
-    sample: Sample | None = None
+    samples: tuple[Sample, ...] = ()
     spans: Spans = ()  # Where it differs from the version with which it was compared.
     continues: bool = True  # It has added to that, or changed a part, and not begun afresh.
 
@@ -119,7 +119,7 @@ def read(
     facts = whole.digest(), nbytes, stat.S_IMODE(found.st_mode), found.st_mtime_ns
     entry = Entry(Kind.FILE, *facts, b"".join(digests))
     continues = _continues(fd, nbytes, nbytes - sum(length for _, length in spans), old)
-    return Version(entry, (*pages,), _sample_of(fd, nbytes), (*spans,), continues)
+    return Version(entry, (*pages,), _samples_of(fd, nbytes), (*spans,), continues)
 
 
 def _page_digests(chunk: bytes) -> bytes:
@@ -144,17 +144,19 @@ def _continues(fd: int, nbytes: int, kept_bytes: int, old: Version) -> bool:
         return False
     if 2 * kept_bytes >= old.entry.nbytes:
         return True
-    sample = old.sample
-    return bool(sample and digest_of(os.pread(fd, sample.nbytes, sample.at)) == sample.digest)
+    kept = sum(digest_of(os.pread(fd, n, at)) == digest for at, n, digest in old.samples)
+    return 4 * kept > 3 * len(old.samples)
 
 
-def _sample_of(fd: int, nbytes: int) -> Sample | None:
-    """The end of a binary file, which may count or index its frames anywhere."""
+def _samples_of(fd: int, nbytes: int) -> tuple[Sample, ...]:
+    """Of the end of a binary file, which may count or index its frames anywhere."""
     head = os.pread(fd, _HEAD_BYTES, 0)
     if head.startswith(_GZIP):
         nbytes = max(0, nbytes - _GZIP_END_BYTES)
+        if not nbytes:
+            return (Sample(0, len(_GZIP), digest_of(_GZIP)),)
     elif b"\0" not in head or nbytes < _END_BYTES:
-        return None
-    end = os.pread(fd, min(nbytes, _END_BYTES), at := max(0, nbytes - _END_BYTES))
-    is_telling = head.startswith(_GZIP) or end != end[:1] * len(end)
-    return Sample(at, len(end), digest_of(end)) if is_telling else None
+        return ()
+    starts = range(max(0, nbytes - _END_BYTES), nbytes, _SAMPLE_BYTES)
+    parts = ((at, os.pread(fd, min(_SAMPLE_BYTES, nbytes - at), at)) for at in starts)
+    return (*(Sample(at, len(its), digest_of(its)) for at, its in parts if len({*its}) > 1),)

@@ -110,7 +110,7 @@ class Watch:
         if entry.kind is not Kind.FILE or name in self._stand_ins:
             return Version(entry)
         if self._tree.is_of_a_log(name) or not (is_there and self._tree.path_of(name).is_file()):
-            return Version(entry, sample=Sample(0, entry.nbytes, entry.digest))
+            return Version(entry, samples=(Sample(0, entry.nbytes, entry.digest),))
         with self._tree.path_of(name).open("rb") as file:
             version = versions.read(file.fileno())
         if version.entry.digest != entry.digest:
