@@ -10,7 +10,7 @@ Now `output/lacking.py` lists it all, and every command ends by that list. It ne
 | Work out from `run.json` which snapshots must be there | Not built. Users may delete snapshots, so absence says nothing. |
 | Note what is due in `.lockstep/due.json`, whenever the writer hears of it | Chosen. It changes only when the run stops or asks for snapshots, so a step costs no further write. |
 
-The note cannot know of a run that has finished since its follower was killed. `verify` then said "still to come" and exited with 0. So it asks the cluster. A run can be deleted only if it has stopped and its leader answers, and that is exactly when the answer is there. A first version gave up after a second, and a test showed it passing such a folder while one of three controllers was cut off. Now it gives up early only if every controller refuses the connection.
+The note cannot know of a run that has finished since its follower was killed. `verify` then said "still to come" and exited with 0. So it asks the cluster. A run can be deleted only if it has stopped and its leader answers, and that is exactly when the answer is there. A first version gave up after a second, which a failover outlasts, and then passed such a folder. Now it gives up early only if every controller refuses the connection.
 
 A checkpoint holds the state of a stop, so its folder need not. At first the fetch with which `checkpoint` begins waived that snapshot, even if the checkpoint was then refused. Now only the fetch just before the checkpoint appears does.
 
