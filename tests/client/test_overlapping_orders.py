@@ -103,7 +103,7 @@ def test_a_run_goes_on_while_its_new_program_is_uploaded(cluster, tmp_path, monk
 
 @pytest.mark.parametrize(
     ("stop", "before"),
-    [(None, None), ("cancel", ask.Cancel), ("pause", ask.Cancel)],
+    [(None, None), ("cancel", ask.Cancel), ("cancel", ask.Resume), ("pause", ask.Cancel)],
 )
 def test_an_interrupted_resume_takes_back_only_its_own_cancel(
     cluster, tmp_path, monkeypatch, stop, before

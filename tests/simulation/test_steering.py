@@ -19,7 +19,7 @@ from tests.simulation import faults, program, storage, world
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, status_of
-from tests.simulation.test_orders import held
+from tests.simulation.test_orders import held, switch_off
 
 
 @pytest.fixture
@@ -131,6 +131,31 @@ def test_a_stored_result_is_not_published_once_its_step_was_steered():
     story.wait(10)
     assert "is lost" in story.record.error
     assert story.record.published < story.record.spec.steering[0].step
+
+
+@pytest.mark.parametrize("keeps", [{"keep_every": 1}, {"keep_on_request": 9}], ids=str)
+def test_a_resume_keeps_no_snapshot_of_the_results_that_it_takes_over(keeps, monkeypatch):
+    """The power fails between a result and its entry in the ledger."""
+    story = held()
+    story.on_upstream = lambda host, message: (
+        structs.replace(message, generation=0) if isinstance(message, Progress) else message
+    )
+    story.wait(3)
+    stored = max(key.step for key in unpublished_results(story))
+    monkeypatch.setattr(result, "asks_to_keep", lambda line: is_of(line, stored + 1))
+    switch_off(story, story.hosts, 1)
+    story.begin(faults.kill_leader, 1)
+    story.on_upstream = lambda host, message: (
+        structs.replace(message, generation=0) if isinstance(message, Inventory) else message
+    )
+    story.wait(8)
+    assert call(story, client.Cancel(RUN), 10)
+    story.wait(0.5)
+    story.on_upstream = lambda host, message: message
+    assert call(story, client.Resume(RUN, structs.replace(story.record.spec, **keeps)), 10)
+    record = story.reach(stored + 4).record
+    assert record.era(stored) < record.attempt
+    assert next(filter(record.keeps, itertools.count())) == stored + 1
 
 
 def test_a_rebuilt_record_is_not_steered_while_the_disks_may_have_later_results():

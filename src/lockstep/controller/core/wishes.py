@@ -27,6 +27,15 @@ def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
     )
 
 
+def keeping_by_spec(record: RunRecord) -> RunRecord:
+    """For a new attempt, once it has published what the last has stored under its own spec."""
+    first, every = record.published + 1, record.spec.keep_every
+    if every == (record.keeping[-1][1] if record.keeping else 0):
+        return record
+    earlier = (each for each in record.keeping if each[0] < first)
+    return structs.replace(record, keeping=(*earlier, (first, every)))
+
+
 def _with_spare(record: RunRecord, receipt: Receipt) -> RunRecord:
     """No step up to `released` is ever published again, so none of those can ask again."""
     count, step, requested = record.spec.keep_on_request, receipt.step, record.requested

@@ -188,6 +188,9 @@ class ClientApi:
                 return steered
             again = orders.entered(order, known.latest)
             is_repeat = steered == record and known | again == known
+            if isinstance(order, client.Cancel) and not order.to_change:
+                # The last cancel may be that of a resume, which takes its own back if it fails.
+                is_repeat &= order.ticket in (client.NO_TICKET, *dict(record.tickets))
             # To stop a run loses nothing, so that need not wait for a version.
             if not (unheard or (is_repeat and registrar.is_own(known.latest))):
                 new = orders.entered(order, version := registrar.next_version())

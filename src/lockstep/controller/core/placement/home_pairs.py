@@ -152,14 +152,6 @@ def archived(record: RunRecord, membership: Membership) -> int:
     return min((n.report.disk.archived.get(record.id, -1) if n else -1 for n in nodes), default=-1)
 
 
-def keeping(record: RunRecord) -> tuple[tuple[int, int], ...]:
-    """For a new attempt: `keep_every` holds from its first unpublished step on."""
-    first, every = record.published + 1, record.spec.keep_every
-    if every == (record.keeping[-1][1] if record.keeping else 0):
-        return record.keeping
-    return (*(each for each in record.keeping if each[0] < first), (first, every))
-
-
 def _disk(membership: Membership, name: str) -> Disk:
     return membership.up[name].report.disk if name in membership.up else Disk()
 

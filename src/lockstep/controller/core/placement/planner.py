@@ -162,7 +162,7 @@ class Planner:
             record = self._having_served(record, rates)
         record = self.with_keepers(record, layout.holders(0))
         placed = reach + _PLACED_AHEAD if self._places_late(record, ready) else None
-        record = structs.replace(record, keeping=home_pairs.keeping(record), placed=placed)
+        record = structs.replace(record, placed=placed)
         return self.with_homes(self._with_layout(record, layout, crew, restores))
 
     def rehouse(self, record: RunRecord, restores: tuple[Restore, ...]) -> RunRecord:

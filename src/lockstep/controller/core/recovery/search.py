@@ -13,6 +13,7 @@ from msgspec import structs
 
 from lockstep.controller.core.recovery import degraded, orphaned_results, remnants
 from lockstep.controller.core.recovery.inventories import Inventories
+from lockstep.controller.core.wishes import keeping_by_spec
 from lockstep.protocol import lineage
 from lockstep.protocol.record import (
     LAG_STEPS_MAX,
@@ -86,7 +87,7 @@ class Found:
             quiescent=False,
             unheard=Unheard(),
         )
-        record = remnants.noted(record, old, self.answered)
+        record = keeping_by_spec(remnants.noted(record, old, self.answered))
         return structs.replace(record, supersedes=max(record.supersedes, record.reach))
 
     def _with_attempt_ended(self, record: RunRecord) -> RunRecord:
