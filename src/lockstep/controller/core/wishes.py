@@ -14,8 +14,8 @@ def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
     failure, step = receipt.failure, receipt.step
     written = record.written.after(step, receipt.has_written, steps_if_ended_by(step) - 1)
     record = structs.replace(record, written=written)
-    if record.spec.keep_on_request:
-        record = _with_spare(record, receipt)
+    if count := record.spec.keep_on_request if record.on_request is None else record.on_request:
+        record = _with_spare(record, receipt, count)
         if receipt.keeps and len(record.requested) > STRETCHES_MAX:
             failure = (
                 failure or f"a run keeps {STRETCHES_MAX:,} stretches of steps on request at most"
@@ -29,6 +29,7 @@ def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
 
 def keeping_by_spec(record: RunRecord) -> RunRecord:
     """For a new attempt, once it has published what the last has stored under its own spec."""
+    record = structs.replace(record, on_request=record.spec.keep_on_request)
     first, every = record.published + 1, record.spec.keep_every
     if every == (record.keeping[-1][1] if record.keeping else 0):
         return record
@@ -36,9 +37,9 @@ def keeping_by_spec(record: RunRecord) -> RunRecord:
     return structs.replace(record, keeping=(*earlier, (first, every)))
 
 
-def _with_spare(record: RunRecord, receipt: Receipt) -> RunRecord:
+def _with_spare(record: RunRecord, receipt: Receipt, count: int) -> RunRecord:
     """No step up to `released` is ever published again, so none of those can ask again."""
-    count, step, requested = record.spec.keep_on_request, receipt.step, record.requested
+    step, requested = receipt.step, record.requested
     first, end = record.spare
     held = (each.step for name, each in record.holds.items() if name.endswith(WITH_SPARES))
     first = max(first if first <= step <= end else step, min([record.released, *held]) + 2 - count)

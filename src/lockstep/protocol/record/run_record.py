@@ -184,6 +184,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     outdated: tuple[int, int] | None = None
     rivals: tuple[int, ...] = ()  # The attempts of another history, if one has turned up.
     keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
+    on_request: int | None = None  # The `keep_on_request` of `attempt`. Not before format 13.
     # Ranges of published steps: those that a result may yet ask to keep, and those that one has.
     spare: tuple[int, int] = (0, 0)
     requested: tuple[tuple[int, int], ...] = ()
