@@ -1,5 +1,7 @@
 """Runs take turns where one's tasks hold the cores and do not end."""
 
+import itertools
+
 import pytest
 
 from lockstep.controller.core.sharing import rota
@@ -47,12 +49,14 @@ def test_tasks_that_are_only_long_lose_none_of_their_work():
     finish(world, RUN, 500)
 
 
-@pytest.mark.parametrize("cores", [1, 4])
-@pytest.mark.parametrize("kind", [Program, GangProgram])
-def test_nothing_counts_that_a_user_s_code_returns_after_a_freeze(kind, cores):
-    """The simulated workers spoil the outputs of such a task."""
+@pytest.mark.parametrize(
+    ("kind", "cores", "fate"),
+    [*itertools.product([Program, GangProgram], [1, 4], ["errs"]), (Program, 1, "dies")],
+)
+def test_nothing_counts_that_a_user_s_code_returns_after_a_freeze(kind, cores, fate):
+    """The simulated workers spoil the outputs of such a task, or kill it as a watchdog would."""
     world = World(0, cores=[cores] * 2)
-    program = kind(2 * cores, 4, hog(100).cost_s, tasks=1, is_bundled=False)
+    program = kind(2 * cores, 4, hog(100).cost_s, tasks=1, is_bundled=False, after_freeze=fate)
     world.submit("long", program, nodes_min=2)
     world.clock.run_for(15)
     world.submit(RUN, Program(8, 10_000, lambda *_: 0.2), nodes_min=2)

@@ -104,6 +104,7 @@ class Program:
     flawed_step: int = 2
     has_threads: bool = False  # So its tasks cannot be suspended.
     is_bundled: bool = True  # Or else its tasks are a user's, which a suspension spoils.
+    after_freeze: str = "errs"  # The fate of a user's task that was frozen.
     malleable: bool = False  # Only a gang can be this, or the next.
     lasting: bool = False
     writes: Callable[[int], bool] = lambda step: False  # Whether a step has written copies.

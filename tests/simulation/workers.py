@@ -77,7 +77,7 @@ class Pool:
                 if suspended and (
                     not self._program.is_bundled or isinstance(worker.effect.message, Turn)
                 ):
-                    worker.fate = worker.fate or "errs"
+                    worker.fate = worker.fate or self._program.after_freeze
 
     def suspend_task(self, row, suspended):
         if suspended:

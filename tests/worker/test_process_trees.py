@@ -76,6 +76,29 @@ def test_what_a_task_has_started_ends_with_its(tmp_path, victim):
         assert [line["x"] for line in run] == [[[0, 0], [1, 1]]]
 
 
+DETACHING = """
+start = ["sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $!"]
+if "lockstep.worker" in sys.orig_argv:
+    daemon = int(subprocess.check_output(start, start_new_session=True))
+    (HERE / f"daemon {{daemon}}").touch()
+"""
+
+
+def test_a_stop_ends_them_too_with_what_the_load_has_started_also_if_they_stand_still(tmp_path):
+    code = PROGRAM + "import sys" + DETACHING
+    (path := tmp_path / "sim.py").write_text(code.format(folder=str(tmp_path)))
+    options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship"}
+    with lockstep.run(path, nodes=2, cores=2, **options) as run, trees(tmp_path) as found:
+        started = [psutil.Process(int(each.name.split()[1])) for each in tmp_path.glob("daemon *")]
+        assert len(started) == 2
+        send(started := started + [each for tree in found for each in tree[1:]], signal.SIGSTOP)
+        run.stop()
+        try:
+            eventually(lambda: not alive(started), timeout_s=20)
+        finally:
+            send(started, signal.SIGKILL)
+
+
 # Its solver looks at the clock and at its output, and so notices any stop.
 NOTICING = """
 import subprocess, sys

@@ -53,7 +53,8 @@ def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_ste
             if line["step"] == 1:
                 (tmp_path / "published").touch()
     assert values == [[step, step] for step in range(4)]
-    assert (len([*tmp_path.glob("began*")]) == 1) == bool(kind)
+    tries = (1,) if kind else (2, 3)  # The second is so brief that a sample may repeat it.
+    assert len([*tmp_path.glob("began*")]) in tries
 
 
 # Each task leaves a file while it is under way. A node's tasks outnumber its cores only if some of
@@ -124,7 +125,8 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 """
 
 
-def test_but_no_signal_reaches_a_user_s_task_or_its_tools(tmp_path):
+def test_but_no_signal_reaches_a_user_s_task_or_its_tools(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
     (path := tmp_path / "sim.py").write_text(LOANS.format(folder=str(tmp_path)) + WATCHFUL)
     run = lockstep.run(path, out=tmp_path / "out", nodes=2, cores=4, virtual_cores=True)
     assert [line["x"] for line in run] == [[0, 0]] * 12

@@ -22,6 +22,7 @@ program = lockstep.Program(
 
 RANKS = """
 def main(rank):
+    rank.keep_open(sys.executable)
     for step in rank.steps():
         step.save("x", work())
 """
@@ -60,6 +61,21 @@ def work():
     TABLE.seek(start)
     return text.decode()
 """) == {"234567"}
+
+
+@pytest.mark.parametrize("answers", ["tasks", "ranks"], indirect=True)
+def test_each_has_its_own_helper_that_the_load_has_started(answers, monkeypatch):
+    """This one relies on the user's own `PYTHONUNBUFFERED`."""
+    monkeypatch.setenv("PYTHONUNBUFFERED", "1")
+    assert answers("""
+import os, subprocess, sys
+TOOL = "import os, sys\\nfor _ in sys.stdin: print(os.getppid())"
+HELPER = subprocess.Popen([sys.executable, "-c", TOOL], stdin=-1, stdout=-1, bufsize=0)
+
+def work():
+    HELPER.stdin.write(b"\\n")
+    return int(HELPER.stdout.readline()) == os.getpid()
+""") == {True}
 
 
 def test_a_default_time_out_holds_only_for_the_program_s_own_sockets(answers):

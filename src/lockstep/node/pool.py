@@ -31,7 +31,7 @@ from lockstep.node.gates import Gatekeeper
 from lockstep.node.replies import answers, claim_pieces
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
-from lockstep.protocol.environment import OF_TASKS
+from lockstep.protocol.environment import FOR_US_ONLY, OF_TASKS, UNBUFFERED
 from lockstep.protocol.gang import KNOCK
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -48,7 +48,7 @@ _ENVIRONMENT = OF_TASKS | {
     "GOMP_SPINCOUNT": "0",  # These two overrule the policy, and a site may have set them.
     "KMP_BLOCKTIME": "0",
     "OPENBLAS_THREAD_TIMEOUT": "4",
-    "PYTHONUNBUFFERED": "1",
+    UNBUFFERED: os.environ.get(UNBUFFERED) or FOR_US_ONLY,
 }
 
 Place = int | str

@@ -7,3 +7,6 @@ ONE_THREAD = {f"{library}_NUM_THREADS": "1" for library in _THREADED}
 
 OF_TASKS = ONE_THREAD | {"PYTHONHASHSEED": "0"}
 """A set of strings must iterate alike on every node."""
+
+UNBUFFERED, FOR_US_ONLY = "PYTHONUNBUFFERED", "lockstep"
+"""With this value, tools do not inherit it. Such a Python drops the rest of a short write."""

@@ -13,9 +13,25 @@ from lockstep.bundle import seeds
 def renew() -> None:
     """Right after the fork."""
     seeds.renew()
-    for fd in map(int, os.listdir("/proc/self/fd")):  # noqa: PTH208
+    for fd in _descriptors():
         with contextlib.suppress(OSError):  # It was the listing's own, or cannot be opened again.
             _take_own_position(fd)
+
+
+def incoming_lines() -> set[int]:
+    """The inodes of the pipes and sockets that this process reads. A fork cannot have its own."""
+    found = set()
+    for fd in _descriptors():
+        with contextlib.suppress(OSError):
+            file, flags = os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
+            is_line = stat.S_ISFIFO(file.st_mode) or stat.S_ISSOCK(file.st_mode)
+            if is_line and flags & os.O_ACCMODE != os.O_WRONLY:
+                found.add(file.st_ino)
+    return found
+
+
+def _descriptors() -> list[int]:
+    return [*map(int, os.listdir("/proc/self/fd"))]  # noqa: PTH208
 
 
 def _take_own_position(fd: int) -> None:

@@ -1,7 +1,8 @@
 """A run's fork server: imports and compiles the program once, so that workers start at once.
 
 Threads do not survive a fork. If loading starts any, as JAX does, the server starts again without
-the program, and each worker loads it for itself, on its own core.
+the program, and each worker loads it for itself, on its own core. The same holds if loading starts
+a helper that answers over a pipe or a socket, since workers would get each other's answers.
 """
 
 import contextlib
@@ -27,6 +28,7 @@ from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.model.unfold import bundled_sides
 from lockstep.net.frames import HEADER, Codec, frame
+from lockstep.protocol.environment import FOR_US_ONLY, UNBUFFERED
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.release import release
 from lockstep.worker import canonical, execute, inheritance, orphans, prints, threads
@@ -49,7 +51,9 @@ def serve(
     syscalls.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.
-    os.environ.pop("PYTHONUNBUFFERED", None)  # Such a Python drops what a short write leaves over.
+    if os.environ.get(UNBUFFERED) == FOR_US_ONLY:
+        del os.environ[UNBUFFERED]
+    adopted, lines = orphans.Orphans(), inheritance.incoming_lines()
     program = None
     if loaded is None:
         try:
@@ -66,7 +70,9 @@ def serve(
             loaded.is_malleable, loaded.is_lasting = bool(gang.malleable), bool(gang.lasting)
             keeps_files = bool(gang.keeps_files)
         prints.flush()  # Or each worker would print the rest again.
-        if threads.prevent_forking():
+        if has_helper := bool(inheritance.incoming_lines() - lines and adopted.beside(())):
+            adopted.kill()
+        if has_helper or threads.prevent_forking():
             os.chdir(folder)
             known = [NO_PRELOAD, json.encode(loaded).decode(), *[KEEPS_FILES] * keeps_files]
             os.execve(sys.executable, [*sys.orig_argv, *known], environment)

@@ -33,11 +33,11 @@ class Freezes:
             if not each.item.is_bundled and (task := each.task()):
                 task.is_void = True
                 if _key(each) not in before:
-                    self._spared_s[_key(each)] = 0.0
+                    self._spared_s[_key(each)], each.is_cut_off = 0.0, True
                     yield each
 
-    def on_returned(self, task: Item, ran_s: float) -> None:
-        """A void task has ended by itself."""
+    def on_ended(self, task: Item, ran_s: float) -> None:
+        """A void task has returned or died. Its own watchdog may have struck."""
         if (key := (task.lane.side, task.step)) in self._spared_s:
             self._spared_s[key] = max(self._spared_s[key], 2 * ran_s)
 

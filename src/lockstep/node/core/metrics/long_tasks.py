@@ -42,6 +42,7 @@ class Sighting:
     age_s: float = 0.0  # Without the time for which a host has had its core.
     ran_s: float = 0.0  # Of its age: its run was not suspended.
     told_s: float = 0.0
+    is_cut_off: bool = False  # It is being ended, so its age says nothing of its length.
 
     @property
     def run(self) -> str:
@@ -96,12 +97,12 @@ class LongTaskWatch:
         ]
 
     def forget(self, item: Item) -> float:
-        """The item has ended. Returns how long its last task was seen to run.
+        """The item has ended. Returns how long its last task has run, unless that was cut off.
 
         Until the next look, a sighting would keep its inputs in memory.
         """
-        ended = [key for key, seen in self._seen.items() if seen.item is item]
-        return max((self._seen.pop(key).ran_s for key in ended), default=0.0)
+        ended = [self._seen.pop(key) for key, seen in [*self._seen.items()] if seen.item is item]
+        return max((seen.ran_s for seen in ended if not seen.is_cut_off), default=0.0)
 
     def sightings(self, run: str) -> list[Sighting]:
         """As of the last look."""
