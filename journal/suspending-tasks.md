@@ -61,6 +61,16 @@ A user's own `analyse` counts as the user's with all its tasks, also the toolkit
 
 On one shared core, a task of 100 s thus costs 230 s. A gang's turn counts as a user's code, and is repeated by a recovery. Nothing of a user's is frozen before it has run for 30 s.
 
+**The cost.** `python -m benchmarks.main_job script:auto file:auto --shape 2 2 --phase-steps 2 --timesteps 250 --pixels 400000` ran in turn with 0.10.0, on four cores of a crowded host. All of its tasks are bundled, so it lends as before.
+
+| Steps an hour | 0.10.0 | Only bundled tasks |
+|---|---|---|
+| The script | 1,087, 1,064, 1,063 | 1,064, 1,208, 1,106 |
+| The run file | 1,288, 1,179, 1,329 | 1,141, 1,245, 1,187 |
+
+The ranges overlap, so these runs cannot show a difference of under a tenth. The useful share was 0.85 to 0.88, and is 0.86 to 0.89.
+A user's own analysis loses the ranks' waits. In the simulation, with 2 s of the ranks' work and 0.8 s of analysis, a step takes 2.95 s in place of 2.79 if they wait for 5% of the time, 3.06 for 2.82 at 20%, and 3.85 for 3.01 at a third.
+
 ## The simulation takes its cores back
 
 With tasks of 0.5 s, a round of the simulation has 42 tasks for 32 cores. The analysis fills the rest of the second wave, and is still there when the next round begins, so a step took seven waves for six of work.

@@ -759,6 +759,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Senders that were a step ahead took their reader's room](next-step-takes-the-readers-room.md)
 - [A NumPy integer as `outputs` killed the worker](numpy-count-of-outputs.md)
 - [NumPy's integers were not taken as counts](numpy-integers-as-counts.md)
+- [One machine's lack of memory, or its emptied `/dev/shm`, failed the run](one-machines-memory-failed-the-run.md)
 - [A sound node was convicted for the order of a set](order-of-a-set-convicted-a-node.md)
 - [One partition's block was published in silence](publish-of-one-partition.md)
 - [`publish` wrote what a value held at the end of `analyse`](publish-reads-value-late.md)
