@@ -93,3 +93,34 @@ def test_what_another_run_has_appended_is_not_lost(tmp_path):
 def test_a_kill_in_step_0_leaves_no_trace_in_a_file_elsewhere(tmp_path):
     run(write(tmp_path, ASE + SHARED.format(far=str(far := tmp_path / "all"), dies_in=0), steps=1))
     assert far.read_text().split() == ["head", "0"]
+
+
+def test_what_a_pool_s_worker_has_rewritten_stays(tmp_path):
+    code = f"""
+import multiprocessing
+
+def main(driver):
+    far, pool = Path({str(tmp_path / "last")!r}), multiprocessing.get_context("fork").Pool(1)
+    far.exists() or far.write_text("none")
+    for step in driver.steps(copper(1)):
+        step in (1, 3) and die_once(f"in {{step}}")
+        driver.publish(before=far.read_text())
+        pool.apply(far.write_text, [str(step)])
+"""
+    lines = lines_of(run(write(tmp_path, ASE + code)))
+    assert [each["before"] for each in lines] == ["none", "0", "1", "2"]
+
+
+@pytest.mark.xfail(strict=True, reason="each node has a working folder of its own")
+def test_ranks_on_two_nodes_pass_a_file(tmp_path):
+    code = f"""
+def main(driver):
+    lmp = driver.lammps(cmdargs=["-log", "none"])
+    lmp.commands_string({MELT!r})
+    for step in driver.steps(lmp):
+        lmp.extract_setting("world_rank") or Path("note").write_text("given")
+        lmp.command("run 1")
+        driver.publish(note=Path("note").read_text())
+"""
+    path = write(tmp_path, code, 1, "lammps", ranks=2)
+    assert lines_of(run(path, "--nodes", 2, "--cores", 1))[0]["note"] == "given"

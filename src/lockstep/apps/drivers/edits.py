@@ -75,6 +75,7 @@ class Watch:
         self._earlier = sys.getprofile()
         sys.setprofile(self._note_call)
         threading.setprofile(self._note_call)
+        os.register_at_fork(after_in_child=self.end)
 
     def end(self) -> None:
         if sys.getprofile() == self._note_call:
@@ -87,7 +88,9 @@ class Watch:
             if (inner := own_code.wrapped_by(each)) and getattr(each, "signatures", None):
                 self.called[inner.__code__] = inner.__globals__
         used = {"the lines before the loop": set_up.exact_digest_before_loop(self._main)}
-        for code, variables in sorted(self.called.items(), key=lambda e: e[0].co_firstlineno):
+        for code, variables in sorted(
+            self.called.copy().items(), key=lambda e: e[0].co_firstlineno
+        ):
             module = self._own.module_of(variables)
             if (
                 module is not None
@@ -189,7 +192,9 @@ class Watch:
         self._note_module(module.__name__, vars(module), self._first + (source or []))
 
     def _note_call(self, frame: FrameType, event: str, _: Any) -> None:
-        if event == "call" and self._opened is not None:
+        if self._opened is None:  # In a thread that the set-up has started.
+            sys.setprofile(None)
+        elif event == "call":
             self.called[frame.f_code] = frame.f_globals
 
     def _note_file(self, event: str, arguments: tuple[Any, ...]) -> None:

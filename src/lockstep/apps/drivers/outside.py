@@ -44,6 +44,7 @@ class File(Struct, array_like=True):
     may_be_shared: bool = False  # It was begun by appending, as other runs may do too.
     grows: bool = False
     mark: Mark | None = None
+    stamp: tuple[int, int] | None = None  # When it was marked.
 
 
 class Saved(Struct):
@@ -70,6 +71,7 @@ class Outside:
         self._touched: set[str] = set()  # In the present step.
         self._removed: set[str] = set()  # Folders.
         self._mkdir, self._is_busy = os.mkdir, False
+        os.register_at_fork(after_in_child=self._leave_child)
 
     @property
     def has_spares(self) -> bool:
@@ -95,14 +97,17 @@ class Outside:
         for name in self._removed:
             Path(name).mkdir(parents=True, exist_ok=True)
         for home in {*filter(None, self._homes.values())}:
-            for spare in [Path(top, name) for top, _, names in os.walk(home) for name in names]:
+            found = [Path(top, n) for top, *names in os.walk(home) for each in names for n in each]
+            for spare in (each for each in found if each.is_symlink() or each.is_file()):
                 path = home.parent / spare.relative_to(home)
                 if os.path.lexists(path) and os.path.samestat(path.lstat(), spare.lstat()):
                     continue
                 if file := self._files.get(str(path)):
                     file.is_own = True  # The set-up begins it afresh.
-                if not file and 0 < self._saved_ns < _birth_of(spare):  # An unsaved step's.
-                    path = _unsaved(path)
+                if not file and 0 < self._saved_ns < min(
+                    _birth_of(spare), spare.lstat().st_mtime_ns
+                ):
+                    path = _unsaved(path)  # An unsaved step has made it.
                 elif str(path) in busy:
                     path = path.with_name(f"{path.name}.before-step-{self._step}")
                 path.parent.mkdir(parents=True, exist_ok=True)
@@ -115,12 +120,15 @@ class Outside:
 
     def state(self) -> Saved:
         self._is_busy = True
-        for name in [name for name, stamp in self._begun.items() if stamp_of(name) != stamp]:
+        stamps = self._begun | {name: e.stamp for name, e in self._files.items() if e.mark}
+        for name in [
+            name for name in stamps.keys() - self._touched if stamp_of(name) != stamps[name]
+        ]:
             self._touch(name, is_afresh=False)  # Another program has written it.
         for name in processes.files_written_by(processes.family()) & {*self._files, *self._begun}:
             self._touch(name, is_afresh=False)
         for name in self._touched & self._files.keys():
-            self._files[name].mark = mark_of(Path(name))
+            self._files[name].mark, self._files[name].stamp = mark_of(Path(name)), stamp_of(name)
             if not self._files[name].mark:
                 del self._files[name]
         once = (each for each in reversed(self._files.values()) if not each.grows)
@@ -138,7 +146,7 @@ class Outside:
         try:
             if event in _LAUNCHING:  # Nothing tells what such a program removes.
                 for name in self._files.keys() - self._begun.keys():
-                    self._keep(Path(name), leaves=False)
+                    self._keep(Path(name), leaves=False, may_copy=False)
             for name, flags in _changes(event, arguments) if event in _CHANGING else ():
                 if not name.startswith(self._ours):
                     self._note(event, name, flags)
@@ -185,6 +193,10 @@ class Outside:
         file.grows |= not is_afresh
         self._touched.add(name)
 
+    def _leave_child(self) -> None:
+        """A pool's worker would never learn that the set-up has ended."""
+        os.mkdir, self._is_busy = self._mkdir, True
+
     def _is_open(self, name: str) -> bool:
         return name in processes.files_written_by(processes.family())
 
@@ -199,7 +211,7 @@ class Outside:
                 raise
             self._begun[name] = None
 
-    def _keep(self, path: Path, leaves: bool) -> None:
+    def _keep(self, path: Path, leaves: bool, may_copy: bool = True) -> None:
         """As a spare, which may be there already. If it `leaves`, its name is free afterwards."""
         if path.is_dir() and not path.is_symlink():  # It is about to be moved.
             for each in [*path.iterdir()]:
@@ -207,6 +219,8 @@ class Outside:
             return
         home = self._home_of(path.parent)
         if not (path.is_file() or path.is_symlink()):
+            return
+        if not (home or may_copy):
             return
         if not home:
             raise lockstep.ProgramError(
@@ -216,9 +230,10 @@ class Outside:
         with contextlib.suppress(FileExistsError, FileNotFoundError):  # Another rank was first.
             try:
                 os.link(path, spare, follow_symlinks=False)
-            except PermissionError:  # Its file system has no hard links.
-                if not os.path.lexists(spare):
-                    shutil.copy2(path, spare, follow_symlinks=False)
+            except OSError:  # Not all file systems have hard links.
+                if may_copy and not os.path.lexists(spare):
+                    draft = home.with_name(f"{home.name}-{os.getpid()}")
+                    Path(shutil.copy2(path, draft, follow_symlinks=False)).replace(spare)
         if leaves:
             path.unlink(missing_ok=True)
 
@@ -275,7 +290,7 @@ def move_back(spare: Path, path: Path, held: set[str]) -> None:
         shutil.copystat(spare, path)
         spare.unlink()
     else:
-        spare.replace(path)
+        shutil.move(spare, path)
 
 
 def _changes(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[str, int]]:

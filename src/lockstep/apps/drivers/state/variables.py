@@ -1,9 +1,10 @@
 """Saves the variables that a running function can reach, and gives them to a new call of it."""
 
+import contextlib
 import ctypes
 import functools
 import gc
-import importlib.util
+import importlib
 import io
 import sys
 from collections.abc import Collection, Iterator, Mapping
@@ -70,7 +71,7 @@ def import_as_before(head: Head, places: Places) -> None:
         if places.present(folder) not in sys.path:
             sys.path.insert(at, places.present(folder))
     for name in head.modules:
-        if name not in sys.modules and importlib.util.find_spec(name):
+        with contextlib.suppress(ModuleNotFoundError):  # An edit may have done away with it.
             importlib.import_module(name)
 
 
