@@ -1,8 +1,11 @@
 """A gang's turn suspends its analysis, which then runs in the ranks' waits."""
 
+from unittest import mock
+
 import pytest
 
-from lockstep.node.core.node import Node
+from lockstep.node.core import events
+from lockstep.node.core.gang.following import Following
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
@@ -34,23 +37,20 @@ def test_a_user_s_analysis_runs_between_the_turns():
     assert story.record.published == 9
 
 
-def test_no_core_joins_a_turn_in_a_tick(monkeypatch):
+def test_no_core_joins_a_turn_in_a_tick():
     """The turn could end before the shell shuts that core's gate, which would then stay shut."""
-    handle = Node.handle
-
-    def checked(node, event, now):
-        hosted = {*node.table.hosts}
-        handle(node, event, now)
-        assert {*node.table.hosts} <= hosted
-
-    monkeypatch.setattr(Node, "handle", checked)
-    world = World(0, cores=[8] * 2)
+    world = World(0, cores=[8, 0])
     kind = {"ranks_max": 99, "malleable": True, "state_bytes": 1000}
-    gang = GangProgram(16, 10_000, lambda side, *_: (1, 0.4)[side], **kind)
-    world.submit("gang", gang, nodes_min=2)
-    world.submit("other", Program(2, 10_000, lambda *_: 0.2), nodes_min=2)
-    world.clock.run_for(40)
-    assert len({*gang.moves}) > len({step for step, _ in gang.moves})  # Cores did move.
+    gang = GangProgram(8, 10_000, lambda side, *_: (1, 0.4)[side], **kind)
+    world.submit("gang", gang)
+    world.submit("other", Program(2, 10_000, lambda *_: 0.2))
+    node = world.hosts[0].agent.node
+    world.run_until(lambda: len(node.table.granted) == 2 and node.table.hosts and gang.turns[3:])
+    with mock.patch.object(Following, "follow") as follow:
+        node.handle(events.Tick(), world.clock.now)
+        assert not follow.called
+        node.settle(world.clock.now)
+        assert follow.called
 
 
 def test_no_result_waits_for_more_than_one_further_step():

@@ -125,17 +125,26 @@ program = lockstep.Program(
 """
 
 
-def test_a_freeze_for_another_run_stops_the_whole_tree_and_changes_no_result(tmp_path):
+def test_freezes_for_another_run_stop_the_whole_tree_and_change_no_result(tmp_path):
+    """After the first a task is ended. After the second it ends by itself, and does not count."""
     note, over = tmp_path / "solvers", tmp_path / "over"
     (path := tmp_path / "long.py").write_text(NOTICING.format(note=str(note), over=str(over)))
-    (other := tmp_path / "other.toml").write_text('app = "synthetic"\nsteps = 3\npartitions = 2\n')
+    (other := tmp_path / "other.toml").write_text(
+        'app = "synthetic"\nsteps = 100_000\nmode = "sleep"\npartitions = 2\n'
+    )
     with running_lab(2, 1, tmp_path) as lab:
         run = lab.user("ada").submit(path, nodes_min=2)
-        pids = eventually(
-            lambda: note.exists() and note.read_text().split(), holds=lambda p: p and len(p) == 2
-        )
-        lab.user("bob").submit(other, nodes_min=2)
-        eventually(lambda: any(syscalls.Thread(int(pid)).is_stopped() for pid in pids))
+        eventually(lambda: note.exists() and len(note.read_text().split()) == 2)
+        rival, frozen = lab.user("bob").submit(other, nodes_min=2), {}
+
+        def has_a_node_frozen_two():
+            for pid in map(int, note.read_text().split()):
+                if pid not in frozen and syscalls.Thread(pid).is_stopped():
+                    frozen[pid] = psutil.Process(pid).parents()[2].pid  # Its fork server.
+            return len({*frozen.values()}) < len(frozen)
+
+        eventually(has_a_node_frozen_two, timeout_s=400)
+        rival.cancel()
         over.touch()
         assert [line["x"] for line in run] == [["", ""]]
 

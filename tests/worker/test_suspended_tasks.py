@@ -1,5 +1,7 @@
 """A long task makes way for more urgent ones, on real processes."""
 
+from collections import Counter
+
 import pytest
 
 import lockstep
@@ -18,7 +20,7 @@ HERE = Path({folder!r})
 
 @lockstep.task
 def long_advance():
-    tempfile.mkdtemp(prefix="began", dir=HERE)
+    tempfile.mkdtemp(prefix=f"began-{{os.getppid()}}-", dir=HERE)
     while not (HERE / "published").exists():
         time.sleep(0.001)
     return 2
@@ -40,21 +42,58 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 """
 
 
-@pytest.mark.parametrize("kind", [AS_BUNDLED, ""], ids=["bundled", "a user's"])
-def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path, kind):
+# The same, but the task of step 2 has a lock, for which a task of result 1 spins.
+LOCKING = """
+import contextlib, fcntl
+
+@lockstep.task
+def long_advance():
+    with (HERE / "log").open("a") as log:
+        fcntl.flock(log, fcntl.LOCK_EX)
+        tempfile.mkdtemp(prefix=f"began-{{os.getppid()}}-", dir=HERE)
+        while not (HERE / "wanted").exists():
+            pass
+    return 2
+
+@lockstep.task
+def take_the_lock(values):
+    (HERE / "wanted").touch()
+    with (HERE / "log").open("a") as log:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return values
+
+def analyse(step):
+    values = step.gather(look(step.snapshot("x"), (step.number, step.partition) == (1, 1)))
+    if step.partition == 0:
+        step.publish("x", take_the_lock(values) if step.number == 1 else values)
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps={steps})
+"""
+
+
+@pytest.mark.parametrize(
+    "code",
+    [AS_BUNDLED + PROGRAM, PROGRAM, PROGRAM + LOCKING],
+    ids=["bundled", "a user's", "a user's with a lock"],
+)
+def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path, code):
     """A user's task makes way by being ended, and then runs again."""
     path, values = tmp_path / "sim.py", []
     options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship"}
     for steps in (1, 4):
-        path.write_text((kind + PROGRAM).format(folder=str(tmp_path), steps=steps))
+        path.write_text(code.format(folder=str(tmp_path), steps=steps))
         values.clear()
         for line in lockstep.run(path, nodes=2, cores=1, **options):
             values.append(line["x"])
             if line["step"] == 1:
                 (tmp_path / "published").touch()
     assert values == [[step, step] for step in range(4)]
-    tries = (1,) if kind else (2, 3)  # The second is so brief that a sample may repeat it.
-    assert len([*tmp_path.glob("began*")]) in tries
+    starts = Counter(each.name.split("-")[1] for each in tmp_path.glob("began*"))  # By node.
+    first = min(tmp_path.glob("began*"), key=lambda each: each.stat().st_mtime_ns)
+    assert starts.pop(first.name.split("-")[1]) == (1 if AS_BUNDLED in code else 2)
+    assert sum(starts.values()) <= (AS_BUNDLED not in code)  # A sample may repeat the brief second.
 
 
 # Each task leaves a file while it is under way. A node's tasks outnumber its cores only if some of
