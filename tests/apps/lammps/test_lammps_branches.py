@@ -9,7 +9,9 @@ import lockstep
 from benchmarks.lammps import differential, on_ranks
 from lockstep.apps.lammps import exporting
 from lockstep.apps.md.timestep.staging import Staging
+from lockstep.bundle import loading
 from lockstep.client.inline import write_inline
+from lockstep.client.packing import pack
 from tests.apps.lammps import comparing
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
@@ -108,6 +110,30 @@ def test_a_script_that_md_runs_is_extended(tmp_path):
         ours, theirs = (e / name for e in (tmp_path / "out/whole", plain))
         ours, theirs = (comparing._read(tmp_path, name, e.read_bytes()) for e in (ours, theirs))
         assert ours[0] == theirs[0] and np.allclose(ours[1], theirs[1], 2e-5, 2e-5)
+
+
+STORING = f"{COPPER}; fix 1 all nve; run 10; variable e equal $(pe); run 10"
+USING = "fix 2 all print 5 '$(pe-v_e)' file e.txt screen no; run 10"
+
+
+def test_added_lines_may_use_a_result_that_the_script_has_stored(tmp_path):
+    run(tmp_path, STORING)
+    assert "threads" not in run(tmp_path, f"{STORING}; {USING}")[-1]
+    (plain := tmp_path / "plain").mkdir()
+    in_plain_lammps(plain, f"{STORING}; {USING}")
+    ours, theirs = (np.loadtxt(each / "e.txt") for each in (tmp_path / "out/whole", plain))
+    assert ours == pytest.approx(theirs, rel=1e-6)
+
+
+def test_a_run_of_0_10_0_refuses_them_and_takes_other_lines(tmp_path):
+    comparing.load(tmp_path, STORING)
+    earlier = pack(file := tmp_path / "run.toml").manifest
+    del earlier.identity["keeps stored results"]
+    (tmp_path / "in.test").write_text(f"{STORING}; {USING}\n".replace("; ", "\n"))
+    with pytest.raises(lockstep.LockstepError, match="a result that this run has not kept"):
+        loading.load(file, earlier=earlier)
+    (tmp_path / "in.test").write_text(f"{STORING}; run 10\n".replace("; ", "\n"))
+    assert loading.load(file, earlier=earlier).steps == 3
 
 
 REFUSED = {

@@ -121,3 +121,12 @@ def test_other_files_leave_the_numbers_to_the_streams(files):
         "if (now == 1) for (int n = 0; n < 32; n++) fcntl(1, F_DUPFD, 992)",
     )
     assert found["o.txt"] == lines_until(30)
+
+
+def test_thread_local_variables_go_on_in_another_process(files):
+    found = files(
+        GLOBAL='thread_local int count = 100; thread_local std::string text = "a"',
+        OPEN='file = fopen("o.txt", "w")',
+        WRITE='if (now == 3) text += "b"; if (++count == 130) fputs(text.c_str(), file)',
+    )
+    assert found["o.txt"] == b"ab"

@@ -121,6 +121,15 @@ def test_a_restart_file_leaves_netcdf_dumps_alone(ranks, conda, tmp_path):
     assert files_in(tmp_path / "out/whole").keys() == {"a.nc", "log.lammps"}
 
 
+@pytest.mark.parametrize("again", ["{0} modify append yes", "{1}; dump_modify n append yes"])
+def test_a_netcdf_file_of_write_dump_grows_in_later_steps(again, conda, tmp_path):
+    forms = "write_dump all netcdf a.nc id x", "dump n all netcdf 7 a.nc id x"
+    script = f"{COPPER}; {EAM}; fix 1 all nve; {forms[0]}; run 25; {again.format(*forms)}; run 10"
+    Case(script).write(ours := tmp_path / "ours")
+    conda.require("lmp", "-nocite", "-in", "in.test", cwd=(plain := copy_for_lammps(ours)))
+    assert resumed(conda, ours, 1)["a.nc"] == (plain / "a.nc").read_bytes()
+
+
 def test_deepmd(tmp_path):
     installation, for_plain = library_scripts.deepmd(tmp_path)
     for name in ("deepmd", "deepmd deviations"):

@@ -30,6 +30,10 @@ VALID = {
     "group g$i id $i; next i; jump SELF a; compute t g3 temp; "
     "thermo_style custom step c_t; run 5",
     "phonons": "group few id 1:3; dynamical_matrix few regular 1e-5 file a.txt",
+    "atoms on the faces of a tilted box": "clear; units metal; atom_modify map yes; "
+    "lattice fcc 4.2; region b prism 0 4 0 4 0 4 1 1 0; create_box 1 b; create_atoms 1 box; "
+    "mass 1 40; pair_style lj/cut 6; pair_coeff * * 0.01 2.6; velocity all create 50 7; "
+    "fix 1 all nve; run 9; write_restart r; clear; read_restart r; fix 1 all nve; run 15",
     "no box": "clear; print hello file a.txt",
     "a long scan": SCAN,
     "a long scan after a run": f"run 5; {SCAN}; run 15",

@@ -169,9 +169,12 @@ def test_of_a_moved_input_folder_only_what_is_read_travels(tmp_path):
 
 
 def test_a_file_that_was_not_kept_is_never_taken_for_missing(tmp_path):
-    ask = "variable f string is_file; variable n equal ${f}(r); print $n"
+    ask = "variable f string is_file; variable n equal ${f}(r); print $n file n.txt"
+    assert whole_files(load(tmp_path, f"write_restart r; run 25; {ask}"))["n.txt"] == b"1\n"
+    unforeseen = "compute m all msd; thermo_style custom c_m[4]; run 25; "
+    unforeseen += "if '$(c_m[4]) == 0' then quit"
     with pytest.raises(lockstep.LockstepError, match="published r and not kept it"):
-        whole_files(load(tmp_path, f"write_restart r; run 25; {ask}"))
+        whole_files(load(tmp_path, f"write_restart r; {unforeseen}; {ask}"))
 
 
 def test_a_file_that_appears_beside_a_passing_one_stays(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps.image import SHORTAGES
+from lockstep.apps.lammps.image import LEFT_BEHIND, SHORTAGES
 
 FAILED = "failed"
 """A value of a step: the error that has ended the script."""
@@ -29,7 +29,7 @@ _NAMED_MAX = 8
 _OF_THE_MACHINE = re.compile(
     r"(Failed|Unable) to (re)?allocate(?! -| \d{15})|"  # No machine has room for such a number.
     r"bad_alloc|[Oo]ut of memory|I/O error|Error (while )?writing|"
-    + "|".join(map(os.strerror, SHORTAGES))
+    + "|".join([*map(os.strerror, SHORTAGES), LEFT_BEHIND])
 )
 
 

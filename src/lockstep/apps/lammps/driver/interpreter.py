@@ -252,8 +252,10 @@ class Interpreter:
     def _provide_for(self, words: list[str]) -> None:
         if words[0] == "kim" or (words[0] == "pair_style" and "kim" in words):
             self.instance.provide("KIM_")
-        if words[0] == "dump" and words[3:4] == ["netcdf"] and words[5:] and "*" not in words[5]:
-            self.instance.files.keep_header(words[5])
+        match words:
+            case ["dump", _, _, "netcdf", _, name, *_] | ["write_dump", _, "netcdf", name, *_]:
+                if "*" not in name:
+                    self.instance.files.keep_header(name)
         if self.cursor.has_plugins or not self.plugins:
             return
         if words[0] == "read_restart" or not commands.is_known(words, self.lammps):
@@ -274,7 +276,6 @@ class Interpreter:
         with (
             self.cursor.boxes.executing(self.instance, self._line, plain),
             self.instance.files.streams.noting_headers(words[0] == "fix"),
-            self._parts_for(words),
             self.stand_ins.executing(plain),
         ):
             self.instance.command(" ".join([words[0], *self._passable(words[1:])]), amid)
@@ -284,18 +285,6 @@ class Interpreter:
             if key == "integrator" and self.cursor.min_style in _FIRE:
                 self.cursor.min_style = _FIRE[value == "leapfrog"]
         self.cursor.columns.note(plain)
-
-    def _parts_for(self, words: list[str]) -> contextlib.AbstractContextManager[None]:
-        """After `fileper`, other ranks read a file's parts than wrote them."""
-        command, name, *rest = [*map(unquoted, words), ""]
-        if command == "fix" and rest[1:2] == ["plumed"] and ranks.count() > 1:
-            return self.instance.files.lending_named(
-                " ".join([*rest, "HILLS"])
-            )  # All read its input.
-        if command not in ("read_dump", "read_restart") or "%" not in name or ranks.count() == 1:
-            return contextlib.nullcontext()
-        parts = dict(itertools.pairwise(rest)).get("nfile", "")
-        return self.instance.files.lending(name, int(parts) if parts.isdecimal() else None)
 
     def read(self, name: str) -> list[Line]:
         """`name` starts at the script's own folder."""

@@ -271,7 +271,8 @@ def files_read_later(live: Live, replica: Replica) -> Callable[[list[str]], set[
     def choose(written: list[str]) -> set[str]:
         if not written:  # As on most ranks.
             return set()
-        chosen = replica.survey.names.read(live.cursor.lines_left()).choose(written)
+        survey, lines = replica.survey, live.cursor.lines_left()
+        chosen = survey.names.read(lines).choose(written) | survey.read_by(lines, written)
         return chosen | _of_biases(live, replica, written) if replica.survey.has_biases else chosen
 
     return choose

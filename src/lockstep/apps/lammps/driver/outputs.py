@@ -74,8 +74,9 @@ def _put_together(pieces: list[Piece], stored: list[lockstep.Stored]) -> list[Pi
 def of_ranks(pieces: list[list[Piece]]) -> list[Piece]:
     """A piece for each file of a step. Some styles open a file on every rank, and write on one."""
     found = [*itertools.chain(*(merged(each).values() for each in pieces))]
-    filled = {each.name for each in found if each.data}
-    return [each for each in found if each.data or each.takes_back or each.name not in filled]
+    filled = {(each.name, each.turn) for each in found if each.data}
+    found.sort(key=lambda each: each.turn)
+    return [e for e in found if e.data or e.takes_back or (e.name, e.turn) not in filled]
 
 
 def taking_back(failed: list[Piece], backlog: list[Piece]) -> list[Piece]:
@@ -104,7 +105,7 @@ def _joined(earlier: Piece, later: Piece) -> Piece:
     data, void = data + later.data, earlier.takes_back + max(0, -kept)
     patches = earlier.patches + later.patches
     is_void = later.takes_back > 0 and kept <= 0
-    return Piece(earlier.name, data, earlier.continues or is_void, head, void, patches)
+    return Piece(earlier.name, data, earlier.continues or is_void, head, void, patches, later.turn)
 
 
 def published_names(paths: list[str], reserved: Iterable[str] = ()) -> dict[str, tuple[str, str]]:

@@ -41,14 +41,15 @@ from lockstep.apps.lammps.system import (
 )
 from lockstep.apps.lammps.system.changes import Changes
 
-FORMAT = 9
-_ONLY_ADDED_FIELDS = tuple((earlier, 9) for earlier in range(2, 9))
+FORMAT = 10
+_ONLY_ADDED_FIELDS = tuple((earlier, 10) for earlier in range(2, 10))
 STATE = ("pages", "state")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
 PIECES = "pieces"
 
 _MINIMISING = "minimising"
+_FINISHING, _CLOSING = 1, 2  # The turns of pieces after a step's timesteps.
 _AHEAD, _CHECK_EVERY = 2, 100
 """So many timesteps are computed twice to check a snapshot, about once in so many."""
 
@@ -72,6 +73,7 @@ class Stepper:
     def __init__(self, instance: Instance, replica: Replica) -> None:
         self._instance, self._replica = instance, replica
         instance.needs_scratch = replica.survey.needs_scratch
+        instance.files.left_behind = replica.survey.left_behind
         self._cursor, self._has_failed = Cursor([]), False
         self._ahead: list[float] | None = None
         self._pieces: list[Piece] = []  # Of the present step.
@@ -199,7 +201,7 @@ class Stepper:
         blocks |= {name: seen[name] for name in SEEN if name in seen}
         self._instance.call_exit_handlers()
         self._instance.flush_cpp_streams()
-        pieces = self._pieces + self._instance.files.take_pieces()
+        pieces = self._pieces + self._instance.files.take_pieces(_CLOSING)
         return blocks | {"report": structs.replace(last, values=values), PIECES: pieces}
 
     def _was_unrehearsed(self, error: ProgramError) -> bool:
@@ -233,7 +235,7 @@ class Stepper:
                 bookmark.leave()
             if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
                 starts, box, seen = live.starts, live.first_box, live.seen
-                pieces += instance.files.take_pieces()
+                pieces += instance.files.take_pieces(_FINISHING)
                 bookmark = _Bookmark(live, replica)
             else:
                 bookmark.go_back()
@@ -333,7 +335,7 @@ def _close_files(live: Live, replica: Replica) -> list[Piece]:
     if not live.has_quit:  # `quit` destroys no style.
         instance.command("clear")
     instance.call_exit_handlers()
-    pieces = [e for e in instance.files.take_pieces() if len(e.data) != empty.get(e.name)]
+    pieces = [e for e in instance.files.take_pieces(_CLOSING) if len(e.data) != empty.get(e.name)]
     bookmark.go_back()
     live.cursor.closing = {each.name: len(each.data) for each in pieces}
     return pieces

@@ -4,7 +4,7 @@ Its code and its heap lie at fixed addresses, so every pointer in a saved image 
 """
 
 from lockstep.apps.lammps.image.carried import has_avx2
-from lockstep.apps.lammps.image.files import LAB, SHORTAGES, Piece
+from lockstep.apps.lammps.image.files import LAB, LEFT_BEHIND, SHORTAGES, Piece
 from lockstep.apps.lammps.image.installed import plugin_names as installed_plugins
 from lockstep.apps.lammps.image.instance import (
     EXITED,
@@ -24,6 +24,7 @@ from lockstep.apps.lammps.image.running import Span
 __all__ = [
     "EXITED",
     "LAB",
+    "LEFT_BEHIND",
     "SHORTAGES",
     "Image",
     "Instance",

@@ -2,6 +2,7 @@
 
 The alarm spreads along a binary tree. A rank that has heard it goes on as far as it can, so that
 its files hold what they would under mpiexec. See journal/lammps-as-a-gang.md.
+Its line also takes questions, since a rank listens to it whenever it waits.
 """
 
 import ctypes
@@ -14,13 +15,26 @@ from lockstep.apps.lammps.image.mpi import Mpi
 from lockstep.apps.lammps.image.relocated import address_of
 
 _STUCK_AFTER_S = 2.0
+_QUESTION_BYTES_MAX = 8192  # Twice the longest path.
+_buffers: list[object] = []  # MPI still listens with each, after the ranks have joined again.
 
 
 class Alarm:
     def __init__(
-        self, mpi: Mpi, world: int, number: int, count: int, when_stuck: Callable[[], object]
+        self,
+        mpi: Mpi,
+        world: int,
+        number: int,
+        count: int,
+        when_stuck: Callable[[], object],
+        answer: Callable[[int, bytes], object],
     ) -> None:
         """`when_stuck` is called within a call of MPI that can never end, and must not return."""
+        self._number, self._answer = number, answer
+        self._heard = ctypes.create_string_buffer(_QUESTION_BYTES_MAX)
+        _buffers.append(self._heard)
+        self._answering = CFUNCTYPE(c_int)(self._answer_question)
+        mpi.variable("answer_question").value = address_of(self._answering)
         self._mpi, self._line, self._when_stuck = mpi, mpi.get("Comm_dup", world), when_stuck
         beside = ((number - 1) // 2, 2 * number + 1, 2 * number + 2)
         self._neighbours = [each for each in beside if 0 <= each < count]
@@ -38,16 +52,33 @@ class Alarm:
             )
         self._is_raised = True
 
+    def ask(self, rank: int, question: bytes) -> None:
+        message = (b"%d %b" % (self._number, question))[: _QUESTION_BYTES_MAX - 1]
+        given = (ctypes.c_char_p(message), len(message), self._mpi.byte, rank, 0, self._line)
+        self._mpi.call("Send", *given, heeds_alarm=True)
+
     def reset(self) -> None:
         """Once all ranks have sounded it."""
-        for _ in self._neighbours:
+        left = len(self._neighbours)
+        while left:
             self._mpi.call("Wait", ctypes.byref(self._request), self._mpi.no_status)
+            left -= not self._heard.value  # Nobody waits for an answer any more.
             self._listen()
         self._is_raised = False
 
     def _listen(self) -> None:
-        mpi = self._mpi
-        self._request.value = mpi.get("Irecv", 0, 0, mpi.byte, mpi.any_source, 0, self._line)
+        mpi, heard = self._mpi, self._heard
+        ctypes.memset(heard, 0, len(heard))
+        source = (mpi.byte, mpi.any_source, 0, self._line)
+        self._request.value = mpi.get("Irecv", heard, len(heard), *source)
+
+    def _answer_question(self) -> int:
+        """Unless the message is the alarm, which is empty."""
+        if message := self._heard.value:
+            asker, _, question = message.partition(b" ")
+            self._listen()
+            self._answer(int(asker), question)
+        return 0
 
     def _wait(self, request: int, status: int) -> int:
         self.sound()

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from lockstep import ProgramError, Stored
 from lockstep.apps.lammps.image import ranks
-from lockstep.apps.lammps.image.other_ranks import OtherRanks
+from lockstep.apps.lammps.image.other_ranks import Copy, Holdings, OtherRanks, Succession
 from lockstep.apps.lammps.image.patched import Patch, Patched
 from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
 from lockstep.apps.lammps.image.relocated import libc
@@ -27,9 +27,11 @@ ReadLater = Callable[[list[str]], Collection[str]]
 LAB = "LAMMPS_POTENTIALS"
 """The folder, among the inputs, in which LAMMPS finds the potentials of a lab."""
 PLUMED_KERNEL = "PLUMED_KERNEL"
+LEFT_BEHIND = "lies beside the script and has not travelled"
 SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
 """The errors for which a machine is to blame, and not the script."""
 
+_HOME = "/proc/self/cwd"  # The script's folder, in a path that means it to plain LAMMPS too.
 _HEAD_BYTES = 4096  # Of an open file, in which `dump dcd` counts its frames.
 _DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
 _SYSTEM = ("/proc/", "/sys/", "/etc/os-release")  # LAMMPS describes the machine from these.
@@ -48,6 +50,7 @@ class Piece(Struct):
     head: bytes = b""  # It replaces the start of those, as when `dump dcd` counts its frames.
     takes_back: int = 0  # So many bytes at the end of those are of a failed step, and void.
     patches: list[Patch] = []  # They replace bytes anywhere in those.
+    turn: int = 0  # Within its step. Another rank's piece of a later turn follows it.
 
     @property
     def own_bytes(self) -> bytes:
@@ -73,9 +76,11 @@ class SavedFiles(Struct):
 class Files:
     """Whatever path the script names, it writes within the working directory.
 
-    Each rank has its own. LAMMPS has all ranks ask whether a file exists, and the one that wrote
-    it read it. So another rank's file opens, but reading it fails, except within `lending`.
+    Each rank has its own. One that opens another rank's file gets a copy of it as it then is.
     """
+
+    left_behind: Collection[str] = ()
+    """Files that a library may look for, and must not take for missing."""
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
         self._inputs, self._potentials = inputs, potentials
@@ -90,15 +95,18 @@ class Files:
         self._dropped: dict[str, None] = {}  # What an image has left out, in order.
         self._others = OtherRanks()
         self._has_news = False
+        self._begun: dict[str, bool] = {}  # As in `Holdings`.
+        ranks.answer = self._copy_for_another
         self._publishes_appended = True
         self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
         self.continued: set[str] = set()  # The names that were first opened to append.
         self.visited: set[str] = set()  # The folders that have been entered.
         self.wanted: set[str] = set()  # Those that LAMMPS has tried to read.
+        self._read_back: set[str] = set()  # Those of them that it had written.
         self._passing: str | None = None  # How the names of the files of `passing` begin.
         self._passed: set[str] = set()
         self._failure: str | None = None  # Of the first write that has failed.
-        self._misread: str | None = None  # Another rank's file that this one has tried to read.
+        self._unsent: str | None = None  # One of those `left_behind` that it has tried to read.
         self._missed: set[str] = set()  # Dropped files that it has tried to read.
         self._lost: str | None = None  # One that it has tried to move.
         self._temporary: list[str] = []
@@ -130,6 +138,7 @@ class Files:
             return
         local, self._has_news = self._places.claim(name), True
         self._missed.discard(local)  # LAMMPS has only looked whether it can write there.
+        self._begun[local] = appends and self._begun.get(local, True)
         if self._passing is not None:
             self._passed.add(name)
         Path(local).parent.mkdir(parents=True, exist_ok=True)
@@ -142,7 +151,8 @@ class Files:
         elif not os.path.lexists(local):
             Path(local).touch()
             self.continued.update(_forms_of(name))
-            if local not in self._dropped and (earlier := self._travelling(name)):
+            is_new = local not in self._dropped and local not in self._others.names
+            if is_new and (earlier := self._travelling(name)):
                 shutil.copyfile(earlier, local)
                 self.inherited[local] = earlier.stat().st_size
             self._taken[local] = 0 if self._publishes_appended else Path(local).stat().st_size
@@ -203,9 +213,18 @@ class Files:
 
     def access(self, name: str) -> int:
         """Libraries ask so for a file that they would move aside. An input stays where it is."""
-        if not (os.path.lexists(local := self._local(name)) or local in self._dropped):
+        is_known = (local := self._local(name)) in self._dropped or local in self._others.names
+        if not (is_known or os.path.lexists(local)):
             raise FileNotFoundError(errno.ENOENT, name)
         return 0
+
+    def is_readable(self, name: str) -> bool:
+        """LAMMPS has all ranks ask that of a file which only one reads, so it fetches no copy."""
+        return (path := self.to_read(self.full_name(name))) is not None and os.access(path, os.R_OK)
+
+    def present_folder(self) -> str:
+        """For `getcwd`. It is the same on every machine."""
+        return str(PurePath(_HOME, self._entered))
 
     def open_pipe(self, command: str, mode: str) -> int:
         """LAMMPS reads and writes compressed files through programs such as gzip."""
@@ -318,7 +337,6 @@ class Files:
         if stream is None:  # It is from `tmpfile`, or LAMMPS closes it for the second time.
             is_ours = 0 <= self.streams.slot_of(address) < STREAMS_MAX
             return -1 if is_ours else int(libc.fclose(handle))
-        self._note_misreading(address, stream)
         if stream.writes:
             self._write_out(address, stream)
         status = self.streams.release(address, stream)
@@ -341,7 +359,36 @@ class Files:
         self.wanted.add(full_name)
         if (local := self._places.of(full_name)) in self._dropped and not Path(local).is_dir():
             self._missed |= {local} - self._reopened - self._patched.keys()
-        return self._find(full_name)
+        if os.path.lexists(local):
+            self._read_back.add(self._places.name_at(local))
+        if (path := self._find(full_name)) is None and local not in self._forgotten:
+            is_unsent = os.path.normpath(full_name) in self.left_behind
+            self._unsent = self._unsent or (full_name if is_unsent else None)
+        return path
+
+    def take_read_back(self) -> set[str]:
+        """Its own files that LAMMPS has opened to read since the last call."""
+        names, self._read_back = self._read_back, set()
+        return names
+
+    def contents(self, full_name: str, is_steady: bool = False) -> Path | None:
+        """Like `find`, with a copy of another rank's file. Only within a command.
+
+        One that `is_steady` is copied only once in it.
+        """
+        path, local = self._find(full_name), self._places.of(full_name)
+        is_elsewhere = path is None or local in self._others.names
+        is_only_opened = path == Path(local) and not path.stat().st_size
+        if ranks.count() == 1 or not (is_elsewhere or is_only_opened):
+            return path
+        return self._others.copy_of(local, is_steady) or (None if is_elsewhere else path)
+
+    def _copy_for_another(self, local: str) -> Copy | None:
+        if local in self._dropped and not Path(local).is_dir():
+            self._missed |= {local} - self._reopened - self._patched.keys()
+        if not os.path.isfile(local):  # noqa: PTH113 (a Path raises on a name that is too long)
+            return None
+        return Copy(Path(local).read_bytes(), self._taken.get(local))
 
     def input(self, full_name: str) -> Path:
         if (path := self._input(full_name)) is None:
@@ -350,6 +397,8 @@ class Files:
 
     def full_name(self, name: str) -> str:
         """From the script's own folder on."""
+        if name.startswith(f"{_HOME}/"):
+            return true_name(os.path.normpath(name.removeprefix(_HOME).lstrip("/")))
         if not self._entered or name.startswith(f"{LAB}/"):
             return true_name(name)
         return os.path.normpath(PurePath(self._entered, true_name(name)))
@@ -360,50 +409,54 @@ class Files:
     def _input(self, name: str) -> Path | None:
         return next(filter(None, map(self._inputs.get, _forms_of(name))), None)
 
+    def _is_of_the_machine(self, name: str) -> bool:
+        if name.startswith(_SYSTEM) or name in (*_DEVICES, os.environ.get(PLUMED_KERNEL)):
+            return True
+        return bool(_OF_KIM.fullmatch(name)) or PurePath(name).is_relative_to(self._potentials)
+
     def _find(self, name: str) -> Path | None:
-        is_of_the_machine = name.startswith(_SYSTEM) or bool(_OF_KIM.fullmatch(name))
-        is_of_the_machine |= name == os.environ.get(PLUMED_KERNEL)
-        if is_of_the_machine or PurePath(name).is_relative_to(self._potentials):
+        """Another rank's file is there, but only `contents` has its bytes."""
+        if self._is_of_the_machine(name):
             return Path(name)
-        local = self._places.of(name)
-        if name in _DEVICES or os.path.lexists(local):
-            return Path(name if name in _DEVICES else local)
+        if os.path.lexists(local := self._places.of(name)):
+            return Path(local)
         if local in self._others.names:
-            return self._others.lent.get(local, Path(os.devnull))
+            return Path(os.devnull)
         return None if local in self._forgotten else self._input(name)
 
     def share_names(self) -> None:
         """All ranks call it together, and learn which files the others have."""
-        has_news = self._has_news and ranks.count() > 1
-        self._others.share(self.names() if has_news else self._others.told)
-        self._has_news = False
+        has_news, self._has_news = self._has_news, False
+        begun, self._begun = self._begun, {}
+        if ranks.count() == 1:
+            return
+        writing = {self._places.of(each.name) for each in self.streams.values() if each.writes}
+        own = Holdings(self.names() if has_news else self._others.told, begun, writing)
+        if successions := self._others.share(own):
+            self._hand_over(successions)
 
-    @contextlib.contextmanager
-    def lending(self, name: str, parts: int | None) -> Iterator[None]:
-        """Meanwhile each rank has the part that LAMMPS gives it to read of a `name` with `%`.
-
-        All ranks call it together. Without a number of `parts`, all that exist count.
-        """
-        with self._others.lending_parts(self._local(name), parts, self.names()):
-            yield
-
-    @contextlib.contextmanager
-    def lending_named(self, text: str) -> Iterator[None]:
-        """Meanwhile all ranks have the files of the first that the text names, or one of those.
-
-        All ranks call it together.
-        """
-        self.flush()
-        own = set() if ranks.number() else {*self.names()} - self._dropped.keys()
-        with self._others.lending_named(text, own):
-            yield
+    def _hand_over(self, successions: list[Succession]) -> None:
+        """A file that several ranks write in turn stays only with the last."""
+        for name, before, heir in successions:
+            if heir == ranks.number():
+                self.flush()
+                earlier, taken = ranks.ask(before, name)
+                Path(name).write_bytes(earlier + Path(name).read_bytes())
+                self._taken.pop(name, None)
+                self._taken |= {} if taken is None else {name: taken}
+        ranks.anywhere(False)  # All have answered.
+        for name, before, _ in successions:
+            if before == ranks.number():
+                self._taken.pop(name, None)
+                Path(name).unlink()
 
     def misreading(self) -> str | None:
         """Says so if LAMMPS has read something else than it would have by itself."""
-        for address, stream in self.streams.items():
-            self._note_misreading(address, stream)
-        if self._misread:
-            return f"one rank reads {self._misread}, which another wrote: set ranks = 1"
+        if self._unsent:
+            return (
+                f"a library looks for {self._unsent}, which {LEFT_BEHIND}. List it in `files`, "
+                "or move it away, and resume"
+            )
         if missed := self._lost or min(self._missed, default=None):
             return (
                 f"the run has published {self._places.name_at(missed)} and not kept it, "
@@ -414,7 +467,7 @@ class Files:
     def names(self) -> list[str]:
         return sorted(str(path) for path in Path().rglob("*") if path.is_file())
 
-    def take_pieces(self) -> list[Piece]:
+    def take_pieces(self, turn: int = 0) -> list[Piece]:
         """What has been written since the last call."""
         self.flush()
         pieces = []
@@ -427,7 +480,7 @@ class Files:
                 file.seek(self._taken.get(name, 0))
                 # An empty file may replace one that was published before.
                 if (data := file.read()) or head or patches or name not in self._taken:
-                    pieces.append(Piece(name, data, name in self._taken, head, patches=patches))
+                    pieces.append(Piece(name, data, name in self._taken, head, 0, patches, turn))
                 self._taken[name] = file.tell()
         return pieces
 
@@ -451,6 +504,7 @@ class Files:
         streams = {address: self.streams.as_it_stands(address) for address in self.streams}
         made = sorted(str(path) for path in Path().rglob("*") if path.is_dir())
         whole.update(folders := sorted(read_later(made)))
+        whole.update(name for name, (start, length) in contents.items() if len(start) == length)
         dropped = self._dropped | {name: None for name in (*names, *made) if name not in whole}
         return SavedFiles(
             streams,
@@ -480,7 +534,7 @@ class Files:
             (path.rmdir if path.is_dir() else path.unlink)()
         for name in saved.folders:
             Path(name).mkdir(parents=True, exist_ok=True)
-        self._failure, self._lost, self._missed = None, None, set()
+        self._failure, self._lost, self._unsent, self._missed = None, None, None, set()
         self._temporary, self._reopened = [*saved.temporary], {*saved.reopened}
         self._publishes_appended = saved.publishes_appended
         self._entered, self._forgotten = saved.entered, {*saved.forgotten}
@@ -494,10 +548,11 @@ class Files:
         self._patched = {k: copy.deepcopy(v) for k, v in saved.patched.items() if k in self._taken}
         for name, each in self._patched.items():
             each.restore(Path(name))
+        self._has_news, self._begun = True, {}
+        self.share_names()
         for address, stream in saved.streams.items():
             self._reopen(address, stream)
-        self._has_news = True
-        self.share_names()
+        ranks.anywhere(False)  # Until all have the files that they read.
 
     def undoer(self) -> Callable[[], None]:
         """A function that puts each file that is being read back to its present place."""
@@ -508,6 +563,7 @@ class Files:
             for address, stream in streams.items():
                 self.close(address)  # At the file's end, LAMMPS may have done so itself.
                 self._reopen(address, stream)
+            ranks.anywhere(False)  # As in `load`.
 
         return undo
 
@@ -545,11 +601,6 @@ class Files:
         self._take_back_lent()
         for address in list(self.streams):
             self.close(address)
-
-    def _note_misreading(self, address: int, stream: Stream) -> None:
-        is_foreign = self._others.names and self._places.of(stream.name) in self._others.names
-        if is_foreign and not stream.writes and libc.ferror(ctypes.c_void_p(address)):
-            self._misread = stream.name
 
     def flush(self) -> None:
         """Raises if any write has failed. LAMMPS itself checks only a few of them."""
@@ -591,12 +642,10 @@ class Files:
     def _open_at(self, address: int, stream: Stream, mode: str) -> int:
         path: Path | None = Path(stream.name)
         if not stream.writes:
-            path = self._find(stream.name)
+            path = self.contents(stream.name)
         elif stream.name not in _DEVICES:
             path = Path(self._places.of(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
-        if path == Path(os.devnull) and self._places.of(stream.name) in self._others.names:
-            mode = "w"
         return self.streams.open(address, stream, path, mode)
 
 

@@ -21,6 +21,8 @@ from lockstep.apps.lammps.image.files import Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.libraries import Libraries
 from lockstep.apps.lammps.image.mpi import Mpi
+from lockstep.apps.lammps.image.outer.host import keep_text
+from lockstep.apps.lammps.image.places import ascii_name
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 from lockstep.apps.lammps.image.streams import STREAM_BYTES, STREAMS_MAX
 
@@ -137,6 +139,11 @@ _FILEBUF = (
 )
 _TABLE_HEAD_BYTES, _FILE_AT = 16, 13  # The second is the word of a `filebuf` that has its `FILE *`.
 _IMAGE_FLIP = "_ZN9LAMMPS_NS6Domain10image_flipEiii"  # Each fix that flips the box calls it.
+_COMPILERS_OF_LEPTON = (
+    "_ZN6Lepton18CompiledExpression15generateJitCodeEv",
+    "_ZN6Lepton24CompiledVectorExpression15generateJitCodeEv",
+)
+"""An image holds no code that is made on the way. Without any, Lepton interprets its formulas."""
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 
 
@@ -211,6 +218,10 @@ class Hooked:
         self._outer_callbacks = self._make_outer_callbacks()
         for name, callback in self._outer_callbacks.items():
             self._lammps.redirect(name, address_of(callback))
+        c_void_p.in_dll(self.native, "real_thread_local").value = address_of(
+            getattr(libc, "__tls_get_addr", None)
+        )
+        self._lammps.hold_thread_locals()
         self._fix_open_mpi_handles()
         self._fix_made_handles()
         self._standard = standard
@@ -385,6 +396,18 @@ class Hooked:
                 ctypes.string_at(self.part.timestep, 8) if self.part.timestep else b""
             )
 
+        def present_folder(buffer: int | None, size: int) -> int:
+            text = os.fsencode(ascii_name(self.files.present_folder())) + b"\0"
+            if not buffer:
+                return keep_text(self, text)
+            ctypes.set_errno(errno.ERANGE)
+            return int(ctypes.memmove(buffer, text, len(text))) if len(text) <= size else 0
+
+        def of_string(method: Any) -> Any:
+            return CFUNCTYPE(c_int, POINTER(c_char_p))(
+                lambda name: method(self.files, os.fsdecode(name[0]))
+            )
+
         flipping = CFUNCTYPE(None, c_void_p, c_int, c_int, c_int)
         flip_images = flipping(address_of(self._lammps.function(self._original[_IMAGE_FLIP])))
 
@@ -412,9 +435,12 @@ class Hooked:
             "opendir": self.on_files(Files.open_folder, 1),
             "closedir": self.native.hook_nothing,
             "gzclose": self._callbacks["fclose"],
-            f"_ZN9LAMMPS_NS8platform17path_is_directoryERK{_STRING}": CFUNCTYPE(
-                c_int, POINTER(c_char_p)
-            )(lambda name: self.files.is_folder(os.fsdecode(name[0]))),
+            f"_ZN9LAMMPS_NS8platform17path_is_directoryERK{_STRING}": of_string(Files.is_folder),
+            f"_ZN9LAMMPS_NS8platform16file_is_readableERK{_STRING}": of_string(Files.is_readable),
+            "getcwd": CFUNCTYPE(c_void_p, c_void_p, c_int64, use_errno=True)(present_folder),
+            **dict.fromkeys(_COMPILERS_OF_LEPTON, self.native.hook_nothing),
+            "__tls_get_addr": self.native.hook_thread_local,
+            "__cxa_thread_atexit": self.native.hook_nothing,
             "_ZNSt13random_device9_M_getvalEv": CFUNCTYPE(ctypes.c_uint)(draw),
         }
 

@@ -195,6 +195,7 @@ class Libraries:
         """Its library opens files by itself, and KIM's drivers only to read a model."""
         length, address = (c_int64.from_address(request + _FORTRAN_NAME_AT + at) for at in (0, 8))
         given = os.fsdecode(ctypes.string_at(address.value, length.value)).rstrip()
-        path = ctypes.create_string_buffer(os.fsencode(self._hooks.files.find(given) or given))
+        found = self._hooks.files.contents(self._hooks.files.full_name(given))
+        path = ctypes.create_string_buffer(os.fsencode(found or given))
         length.value, address.value = len(path.value), ctypes.addressof(path)
         ctypes.CDLL("libgfortran.so.5")["_gfortran_st_open"](c_void_p(request))

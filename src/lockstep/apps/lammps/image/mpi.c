@@ -29,22 +29,25 @@ static uintptr_t real(uintptr_t handle) {
 uintptr_t real_handle(uintptr_t handle) { return real(handle); }
 
 // A rank waits for each request together with the alarm, by which another says that it has failed.
-// From then on, alarm.py does the waiting.
+// From then on, alarm.py does the waiting. A question comes by the same line, and is answered at once.
 
 uintptr_t no_request, no_status, alarm_request;
 int (*real_wait_any)(int, void *, int *, void *), (*real_wait_all)(int, void *, void *);
-int (*wait_after_alarm)(void *, void *);
+int (*wait_after_alarm)(void *, void *), (*answer_question)(void);
 
 int hook_wait(void *request, void *status) {
     uintptr_t both[2];
     int index;
     if (read_handle(request) == no_request) return real_wait_any(1, request, &index, status);
-    if (alarm_request == no_request) return wait_after_alarm(request, status);
-    memcpy(both, request, handle_bytes);
-    memcpy((char *)both + handle_bytes, &alarm_request, handle_bytes);
-    int error = real_wait_any(2, both, &index, status);
-    if (index == 1) return alarm_request = no_request, wait_after_alarm(request, status);
-    return memcpy(request, both, handle_bytes), error;
+    while (alarm_request != no_request) {
+        memcpy(both, request, handle_bytes);
+        memcpy((char *)both + handle_bytes, &alarm_request, handle_bytes);
+        int error = real_wait_any(2, both, &index, status);
+        if (index != 1) return memcpy(request, both, handle_bytes), error;
+        alarm_request = no_request;
+        answer_question();
+    }
+    return wait_after_alarm(request, status);
 }
 
 int hook_wait_all(int count, char *requests, void *statuses) {
@@ -79,13 +82,25 @@ static int begin_and_wait(Function *begin, uintptr_t *given, const char *kinds) 
 
 MPI(Allgather, "..h..hh") MPI(Allgatherv, "..h...hh") MPI(Allreduce, "...hhh")
 MPI(Alltoall, "..h..hh") MPI(Alltoallv, "...h...hh") MPI(Barrier, "h") MPI(Bcast, "..h.h")
-MPI(Cart_create, "h.....") MPI(Comm_c2f, "h") MPI(Comm_group, "h.") MPI(Comm_rank, "h.")
+MPI(Comm_c2f, "h") MPI(Comm_group, "h.") MPI(Comm_rank, "h.")
 MPI(Comm_size, "h.") MPI(Gather, "..h..h.h") MPI(Gatherv, "..h...h.h") MPI(Get_count, ".h.")
 MPI(Iprobe, "..h.s") MPI(Irecv, "..h..h.") MPI(Isend, "..h..h.") MPI(Probe, "..hs")
 MPI(Recv, "..h..hs") MPI(Reduce, "...hh.h") MPI(Reduce_scatter, "...hhh") MPI(Rsend, "..h..h")
 MPI(Scan, "...hhh") MPI(Scatter, "..h..h.h") MPI(Scatterv, "...h..h.h") MPI(Send, "..h..h")
 MPI(Sendrecv, "..h....h..hs") MPI(Type_contiguous, ".h.") MPI(Type_create_resized, "h...")
-MPI(Type_create_subarray, ".....h.") MPI(Type_size, "h.") MPI(Comm_split_type, "h..h.")
+MPI(Type_create_subarray, ".....h.") MPI(Type_size, "h.")
+
+// These have no such twin. The ranks meet first, where they can hear an alarm or a question.
+
+#define MPI_AFTER_MEETING(name, signature)                                            \
+    Function *real_MPI_##name;                                                        \
+    int hook_MPI_##name(TWELVE(WORD)) {                                               \
+        static const char kinds[13] = signature;                                      \
+        if (begin_MPI_Barrier) hook_MPI_Barrier(a0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0); \
+        return real_MPI_##name(TWELVE(REAL));                                         \
+    }
+
+MPI_AFTER_MEETING(Cart_create, "h.....") MPI_AFTER_MEETING(Comm_split_type, "h..h.")
 
 int hook_send_and_receive(TWELVE(WORD)) {
     uintptr_t request;

@@ -3,6 +3,7 @@
 // hooks.py is the Python side. No address of this file ever gets into an image.
 
 #define _GNU_SOURCE
+#include <elf.h>
 #include <errno.h>
 #include <semaphore.h>
 #include <stdatomic.h>
@@ -20,6 +21,12 @@
 #define SCRATCH_MAX 16
 #define ROUND_UP(n, to) (((n) + (to) - 1) / (to) * (to))
 
+typedef struct ThreadLocals {  // Of one library.
+    struct ThreadLocals *next;
+    const Elf64_Phdr *segment;
+    char *block;
+} ThreadLocals;
+
 typedef struct {
     size_t used;
     void *lammps, *thermo, *integrator;  // LAMMPS's objects.
@@ -30,6 +37,7 @@ typedef struct {
     void *scratch[SCRATCH_MAX];         // Large arrays that each timestep fills anew.
     void *exit_handlers;                // See exits.c.
     int (*transform)(void *, void *, int, void *);  // See vectorised/fourier.h.
+    ThreadLocals *thread_locals;                    // Of the thread that has opened it.
 } Heap;
 
 typedef struct {
@@ -39,6 +47,7 @@ typedef struct {
 
 static Heap *heap;
 static size_t mapped;
+static _Thread_local int has_opened;
 static atomic_flag lock = ATOMIC_FLAG_INIT;
 static struct { int most, now, team; } threads;
 
@@ -78,7 +87,7 @@ void heap_close(void) {
 int heap_open(void *address, size_t bytes) {
     heap_close();
     drop_lock();  // After a crash.
-    heap = address;
+    heap = address, has_opened = 1;
     if (!reserve(bytes + PAGE)) return 0;
     heap->used = PAGE;
     return 1;
@@ -262,6 +271,30 @@ void hook_parallel(void (*body)(void *), void *data, unsigned count, unsigned fl
 
 void hook_barrier(void) { end_turn(), real_barrier(), begin_turn(); }
 void hook_loop_end(void) { end_turn(), real_loop_end(), begin_turn(); }
+
+// A library's thread-local variables lie in the heap. relocated.py has replaced its module's number
+// with the address of their segment's header, which is in the library's first page.
+
+void *(*real_thread_local)(uintptr_t *);
+
+void *hook_thread_local(uintptr_t *index) {
+    static _Thread_local ThreadLocals *outside;
+    if (index[0] < PAGE) return real_thread_local(index);
+    const Elf64_Phdr *segment = (void *)index[0];
+    int is_held = heap && has_opened;
+    ThreadLocals **at = is_held ? &heap->thread_locals : &outside;
+    while (*at && (*at)->segment != segment) at = &(*at)->next;
+    if (!*at) {
+        void *(*allocate)(size_t, size_t) = is_held ? hook_aligned_alloc : aligned_alloc;
+        size_t alignment = segment->p_align < 64 ? 64 : segment->p_align;
+        char *block = allocate(alignment, ROUND_UP(segment->p_memsz, alignment));
+        if (!block || !(*at = allocate(64, 64))) abort();
+        memset(block, 0, segment->p_memsz);
+        memcpy(block, (char *)(index[0] - index[0] % 4096 + segment->p_vaddr), segment->p_filesz);
+        **at = (ThreadLocals){NULL, segment, block};
+    }
+    return (*at)->block + index[1];
+}
 
 // A `run` in parts. Each part issues the same command from the run's first timestep, so that
 // LAMMPS sees one run. Only the first part sets up, and only the last one cleans up.

@@ -37,6 +37,7 @@ def redirect_as(lammps: Relocated, copy: Relocated, own: Mapping[str, int] = {})
             own and name.startswith(outside.CARRIED)
         ):
             copy.redirect(name, due[name])  # Some change when the ranks join again.
+    copy.hold_thread_locals()
 
 
 def foreign_functions(copy: Relocated, carried: Sequence[Relocated]) -> list[tuple[str, Path]]:

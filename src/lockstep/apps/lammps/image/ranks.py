@@ -1,9 +1,10 @@
 """The ranks that compute one LAMMPS together. Until it joins some, this process is the only one.
 
-Every rank makes the same calls of this module in the same order.
+Every rank makes the same calls of this module in the same order, but for `ask`.
 """
 
 import ctypes
+import os
 import pickle
 import re
 import sys
@@ -18,6 +19,7 @@ from lockstep.apps.lammps.image.mpi import Mpi
 
 Value = TypeVar("Value")
 _MESSAGE_BYTES = 1 << 30  # MPI counts in `int`.
+_ANSWERS = 1  # Their tag.
 
 
 class _Joined(NamedTuple):
@@ -34,6 +36,8 @@ _joined: _Joined | None = None
 when_torn: Callable[[str], NoReturn] = sys.exit
 """Takes over on every rank after an error of only some, whose message it gets. LAMMPS is then
 amid a call of MPI, whose buffers lie on the stack, and so must never go on or unwind."""
+answer: Callable[[str], Any] = str
+"""Of a question that another rank has asked. It is called while this one waits in MPI."""
 blame: list[str] = []
 """What is being executed, for that message. The last one counts."""
 
@@ -42,7 +46,8 @@ def join(mpi: Mpi, world: int) -> None:
     global _joined
     number, size = (mpi.get(name, world, kind=ctypes.c_int) for name in ("Comm_rank", "Comm_size"))
     own, spare = (mpi.get("Comm_dup", world) for _ in range(2))
-    _joined = _Joined(mpi, number, size, own, spare, Alarm(mpi, world, number, size, fail))
+    alarm = Alarm(mpi, world, number, size, fail, _answer)
+    _joined = _Joined(mpi, number, size, own, spare, alarm)
 
 
 def number() -> int:
@@ -64,6 +69,7 @@ def fail(message: str = "", is_crash: bool = False) -> str:
     first = next((full for _, full in told if full), "")
     is_torn, first = broadcast((any(each != common for each, _ in told), first))
     before.alarm.reset()
+    broadcast(gather(None))  # Or it might drop a question of a rank that has gone on.
     if is_torn or is_crash:
         when_torn(first)
     _joined = before
@@ -121,6 +127,26 @@ def reduce(combine: Callable[[Value, Value], Value], value: Value) -> Value:
     if number():
         _send(value, "Send", number() - span, 0)
     return value
+
+
+def ask(rank: int, question: str) -> Any:
+    """Its `answer`, which comes once it waits for any rank."""
+    assert _joined is not None
+    _joined.alarm.ask(rank, os.fsencode(question))
+    found = _receive("Recv", rank, _ANSWERS, after=(np.zeros(8, np.int64),))
+    if isinstance(found, Exception):
+        raise found
+    return found
+
+
+def _answer(asker: int, question: bytes) -> None:
+    if not _joined or _joined.world == _joined.spare:  # The asker has given up since.
+        return
+    try:
+        found = answer(os.fsdecode(question))
+    except Exception as error:  # It cannot pass through MPI.
+        found = error
+    _send(found, "Send", asker, _ANSWERS)
 
 
 def _send(value: Any, name: str, *to: int) -> None:

@@ -36,6 +36,7 @@ _SECTION = _record(name="u4", type="u4", flags="i8", address="i8", offset="i8", 
 _SYMBOL = _record(name="u4", info="u1", _="u1", section="u2", value="i8", size="i8")
 _RELOCATION = _record(slot="i8", type="u4", symbol="u4", addend="i8")
 _LOAD, _EXECUTABLE, _WRITABLE = 1, 1, 2
+_OF_THREADS, _MODULE_OF_THREADS = 7, 16  # A segment, and a relocation of x86-64.
 _RELATIVE = (8, 1027)  # On x86-64 and on AArch64.
 _THREAD_LOCAL, _INDIRECT = 6, 10
 _MAP_FIXED, _LINK_MAP = 0x10, 2
@@ -72,6 +73,9 @@ class _File:
         segments, _, sections, names = struct.unpack_from("<4H", file.data, 56)
         table = np.frombuffer(file, _SEGMENT, segments, segments_at)
         self._segments = table[table["type"] == _LOAD]
+        self._thread_headers = segments_at + table.itemsize * np.flatnonzero(
+            table["type"] == _OF_THREADS
+        )
         headers = np.frombuffer(file, _SECTION, sections, sections_at)
         text = file[headers[names]["offset"] :][: headers[names]["size"]].tobytes()
         self._sections = {_text_at(text, each["name"]): each for each in headers}
@@ -131,6 +135,15 @@ class Relocated(_File):
         )
         self._words[list(self._packed_slots())] += self.base
         self._tell_unwinder("__register_frame")
+
+    def hold_thread_locals(self) -> None:
+        """Puts their segment's header in place of their module, for `hook_thread_local`."""
+        if "__tls_get_addr" not in self.redirected:
+            return
+        entries = self._relocations[self._relocations["type"] == _MODULE_OF_THREADS]
+        is_own = (entries["symbol"] == 0) | (self._symbols["section"][entries["symbol"]] > 0)
+        for header in self._thread_headers[self._thread_headers < mmap.PAGESIZE]:
+            self._words[entries["slot"][is_own] // 8] = self.base + header
 
     def unmap(self) -> None:
         self._tell_unwinder("__deregister_frame")

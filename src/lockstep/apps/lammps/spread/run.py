@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 import json
+import tempfile
 from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Any
@@ -24,6 +25,7 @@ _STEPS_ASKED = "steps asked for"
 """More than the script has. The runtime then goes on after a result has ended the run."""
 _EDITIONS = f"editions from step {2**40}"  # An entry of that form may change.
 _GROUPS = "groups of the set-up"
+_KEEPS_RESULTS = "keeps stored results"  # Up to 0.10.0, a run kept only those that it used.
 _OWN_THERMOSTAT = (
     "This run goes on with md's random thermostat, as it began. Its friction differs from LAMMPS's "
     "by about the timestep over the damping time. A new run uses LAMMPS's own"
@@ -84,7 +86,7 @@ def build(job: Job) -> lockstep.Program:
 def _translated(job: Job, source: Path, target: Path, earlier: Mapping[str, str]) -> Any:
     """A script that has only been extended keeps the digest of its first edition."""
     lines, digest = read_lines(source, source.name), _digest(source)
-    editions = extending.first_of(lines)
+    editions, before = extending.first_of(lines), None
     if _EDITIONS in earlier:
         before = msgspec.json.decode(earlier[_EDITIONS], type=extending.Editions)
         if later := extending.extended(before, lines):
@@ -94,10 +96,22 @@ def _translated(job: Job, source: Path, target: Path, earlier: Mapping[str, str]
     if editions.parts[1:] and groups != earlier.get(_GROUPS):
         raise Obstacle("the added lines use a group of the set-up that md has not kept")
     identity = {_EDITIONS: msgspec.json.encode(editions).decode(), _GROUPS: groups}
-    if Writer(plan, job.timesteps_per_step, list).late:  # No run can follow those steps.
+    if (writer := Writer(plan, job.timesteps_per_step, list)).late:  # No run can follow those.
         del identity[_EDITIONS]
+    if not earlier or _KEEPS_RESULTS in earlier:
+        identity[_KEEPS_RESULTS] = "yes"
+    elif before and editions.parts[len(before.parts) :] and writer.used_ends:
+        _require_kept(job, before, writer.used_ends)
     is_new = not earlier or _GROUPS in earlier
     return {"plan": plan, "digest": digest, "identity": identity if is_new else {}}
+
+
+def _require_kept(job: Job, before: extending.Editions, used_ends: set[int]) -> None:
+    with tempfile.NamedTemporaryFile() as file:
+        plan = make_plan(job, Path(file.name), before)
+    kept = Writer(plan, job.timesteps_per_step, list).used_ends
+    if any(at < len(plan.runs) for at in used_ends - kept):
+        raise Obstacle("the added lines use a result that this run has not kept. Give its value")
 
 
 def _digest(path: Path) -> str:

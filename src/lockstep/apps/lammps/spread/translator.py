@@ -94,7 +94,7 @@ class Translator(miniature.Miniature):
         return [*self.defined.vocabulary.results.values()]
 
     def translate(self, script: str, editions: extending.Editions | None = None) -> None:
-        if editions and editions.parts[1:]:
+        if editions and (editions.parts[1:] or editions.count < len(self.read(script))):
             lines, self._sequels = extending.script_of(editions, self.read(script))
             self.cursor.past.edition = {script: lines}
         self.include(script)

@@ -71,7 +71,10 @@ class Writer(Observer):
         self._times = [*itertools.accumulate((run.duration for run in plan.runs), initial=0.0)]
         self.steps = self._firsts[-1]
         parts = (part for each in plan.formulas() for part in formulas.parts(each))
-        self._kept = {p[1] for p in parts if isinstance(p, list) and p[0] == formulas.AFTER}
+        self.used_ends = {p[1] for p in parts if isinstance(p, list) and p[0] == formulas.AFTER}
+        self._kept = self.used_ends | {  # Added lines may use a variable that none does yet.
+            at for at, run in enumerate(plan.runs) if any(isinstance(e, Kept) for e in run.after)
+        }
         self.late: list[Section] = []
         """Data files that are too large for the last step. Each section gets a further one."""
         self._compose, self._values = (

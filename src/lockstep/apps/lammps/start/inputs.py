@@ -159,6 +159,14 @@ class Inputs(Mapping[str, Path]):
             del self.given[name]
             self.appended.remove(name)
 
+    def beside(self) -> set[str]:
+        """The files in the folders of those that travel, but for the script's own outputs."""
+        folders = {str(PurePath(name).parent) for name in self.given} - {LAB}
+        patterns = (f"{glob.escape(each)}/*" for each in folders)
+        found = (name for e in patterns for name in lockstep.input_names(e, self._folders[0]))
+        travelling = {*map(os.path.normpath, self.given)}
+        return {e for e in map(os.path.normpath, found) if e not in self._written} - travelling
+
     def _older(self, names: set[str], timestep: int) -> set[str]:
         return {name for name in names if self._appendable.is_before(name, timestep)}
 

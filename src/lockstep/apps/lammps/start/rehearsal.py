@@ -9,6 +9,7 @@ import functools
 import itertools
 import math
 import mmap
+import os
 import re
 from collections import Counter
 from collections.abc import Callable
@@ -53,7 +54,8 @@ _STATELESS = ("variable", "print", "next", *_FLOW)
 _OF_ATOMS = ("set", "velocity", "displace_atoms", "delete_atoms", "create_bonds", "delete_bonds")
 _ATOMIC_BYTES, _MOLECULAR_BYTES = 500, 3700  # Of an image, in a metal and in a solvated protein.
 _GAP_SPACINGS = 1.35  # Where the first shell of neighbours ends in a dense crystal.
-_MAKING = re.compile(r"compute|fix|dump|\w+_style")
+_MAKING = re.compile(r"compute|fix|dump|\w+_style|read_(restart|data|dump)")
+_LIST_BYTES_MAX = 1 << 20  # Of a file that may name others.
 _COUNTED = ("index", "loop", "file", "uloop", "universe")  # The variables that `next` takes.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
@@ -103,9 +105,11 @@ def _survey_each(request: Request, replicas: list[dict[str, str]]) -> Found:
     kernels = Catalogue()
     surveys = [_survey(request, variables, kernels) for variables in replicas]
     for survey, variables in zip(surveys, replicas, strict=True):
-        if request.is_vectorised and request.steps and survey.may_reach_unseen_styles:
-            with contextlib.suppress(ProgramError):  # Or its digits would depend on `steps`.
-                _survey(structs.replace(request, steps=None), variables, kernels)
+        is_unseen = request.is_vectorised and survey.may_reach_unseen_styles
+        if request.steps and (is_unseen or (survey.has_biases and not survey.has_ended)):
+            with contextlib.suppress(ProgramError):  # Or digits and files would depend on `steps`.
+                whole = _survey(structs.replace(request, steps=None), variables, kernels)
+                survey.read_back = whole.read_back
     return Found(surveys, kernels)
 
 
@@ -137,12 +141,17 @@ def _survey_of(request: Request, variables: dict[str, str], kernels: Catalogue) 
     lines = itertools.chain(*inputs.names.scripts.values())
     survey.names_norm = any(re.search(r"\bnorm\b", line.code) for line in lines)
     survey.files, survey.appended = inputs.given, inputs.appended
+    survey.left_behind = inputs.beside() if survey.has_biases else set()
     if not survey.set_up:
         raise ProgramError(f"{request.script} has no commands")
     if survey.sample is None:
         survey.obstacle = f"{request.script} has no `run` and no `minimize` for its atoms"
         survey.sample = _NO_SYSTEM
     return survey
+
+
+def _may_be_name(word: str) -> bool:
+    return word.isprintable() and not re.fullmatch(r"[-+.\deE]+", word)
 
 
 class _BeginAgain(BaseException):
@@ -171,6 +180,7 @@ class _Rehearsal(Miniature):
         self._reboxed: tuple[Line, int] | None = None  # It counts once a run follows.
         self._has_failed = False  # A command, which later ones may need.
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
+        self._followed: set[str] = set()  # Files that have been searched for names.
         self._has_branched = False  # On such a result.
         self._has_given_up = False
         self._made: set[Line] = set()  # Those that have worked since the first skipped run.
@@ -321,6 +331,9 @@ class _Rehearsal(Miniature):
             case _:
                 before = self.cursor.boxes.history.reboxings
                 super().execute(words)
+                self._note_reading()
+                if self._survey.has_biases and words[0] in ("fix", "fix_modify"):
+                    self._rehearsed.clear()  # Colvars reads its input when a run is set up.
                 is_sure = not (self._has_branched or self._may_have_branched)
                 if self._has_moved and is_sure and self.cursor.boxes.history.reboxings > before:
                     self._reboxed = self._line, self._survey.steps
@@ -382,6 +395,7 @@ class _Rehearsal(Miniature):
                 raise _NeedsAllAtoms
         else:
             set_up()
+        self._note_reading()
         lammps = self.lammps
         if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
@@ -397,6 +411,22 @@ class _Rehearsal(Miniature):
         if not newcomers.free_bits(lammps):
             survey.has_all_groups_at = survey.has_all_groups_at or self._line
         survey.defined |= per_atom.defined_in(lammps)
+
+    def _note_reading(self) -> None:
+        """Of the files that no line names, but that a library has opened."""
+        files, survey = self.instance.files, self._survey
+        for name in (each for each in files.take_read_back() if each not in self._read):
+            survey.read_back.setdefault(name, set()).add((self._line.file, self._line.number))
+        # One may list others that are opened only later, as the registry of Colvars's walkers does.
+        queue = [*files.wanted - self._followed] if survey.has_biases else []
+        while queue:
+            if (name := queue.pop()) in self._followed:
+                continue
+            self._followed.add(name)
+            path = None if name in self._read else files.contents(name)
+            if path and path.is_file() and path.stat().st_size <= _LIST_BYTES_MAX:
+                words = {os.fsdecode(each) for each in path.read_bytes().split()}
+                queue += [files.full_name(e) for e in sorted(words) if _may_be_name(e)]
 
     def _note_sample(self, is_analysed: bool) -> None:
         """A unit cell that is relaxed and then replicated must not set the analysis's distances."""

@@ -23,6 +23,9 @@ class ScriptSurvey(Struct):
     appended: set[str] = set()  # Those of them that it only adds to.
     names: FileNames = field(default_factory=FileNames)
     paths: list[str] = []  # That it may write.
+    read_back: dict[str, set[tuple[str, int]]] = {}
+    """Files that it has written and read, although no line names them. With the reading lines."""
+    left_behind: set[str] = set()  # Files beside those of a script with biases.
     sample: Sample | None = None
     is_thinned: bool = False  # It has seen a miniature, so its counts of atoms are rough.
     is_sample_rough: bool = False  # It serves to check the settings, and the ranks take another.
@@ -58,6 +61,12 @@ class ScriptSurvey(Struct):
     @property
     def only_printed(self) -> set[str]:
         return commands.only_printed(itertools.chain(*self.names.scripts.values()))
+
+    def read_by(self, lines: Iterable[Line], written: Iterable[str]) -> set[str]:
+        """Those of `read_back` that these lines may come to read."""
+        names = [name for name in written if name in self.read_back]
+        later = self.names.reachable(lines) if names else set()
+        return {name for name in names if self.read_back[name] & later}
 
     def remembered(self, names: Iterable[str]) -> tuple[str, ...]:
         """Those of the script's values for each atom whose evaluation LAMMPS must not forget."""

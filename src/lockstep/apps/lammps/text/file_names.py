@@ -217,6 +217,10 @@ class FileNames(Struct):
         """Whether these lines may lead to a timestep that lies before the present one."""
         return any(each[0] in _SETTING_CLOCK or "$" in each[0] for each in self._reach(lines))
 
+    def reachable(self, lines: Iterable[Line]) -> set[tuple[str, int]]:
+        """The file and number of each line to which these may lead."""
+        return {(line.file, line.number) for line, _ in self._walk(lines)}
+
     def may_use(self, lines: Iterable[Line], words: Collection[str]) -> bool:
         """Whether these lines may lead to a command or a fix of one of these names."""
         texts = (
@@ -247,13 +251,16 @@ class FileNames(Struct):
         return itertools.chain(*self.scripts.values())
 
     def _reach(self, lines: Iterable[Line] | None) -> Iterator[list[str]]:
+        return (words for _, words in self._walk(lines))
+
+    def _walk(self, lines: Iterable[Line] | None) -> Iterator[tuple[Line, list[str]]]:
         queue, seen = list(self._all() if lines is None else lines), set[Line]()
         while queue:
             if (line := queue.pop()) in seen:
                 continue
             seen.add(line)
             for words in _commands([line]):
-                yield words
+                yield line, words
                 if words[0].startswith("$"):  # It may be any command.
                     queue += self._all()
                 elif _is_flow(words):

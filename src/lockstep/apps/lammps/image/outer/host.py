@@ -27,7 +27,8 @@ def keep_text(host: Host, text: bytes) -> int:
 
 def file_named(host: Host, name: str) -> Path:
     """A model's file. `name` starts at the script's own folder."""
-    if (path := host.files.to_read(name)) is None:
+    host.files.to_read(name)
+    if (path := host.files.contents(name, is_steady=True)) is None:
         raise FileNotFoundError(f"the file {name} does not exist")
     return path.absolute()
 
