@@ -150,6 +150,14 @@ def test_under_nep_atoms_have_calorines_stresses_and_no_heat_flux(write):
         inline(write("nep", "compute k all ke/atom; compute j all heat/flux k e s; run 0"))
 
 
+def test_without_a_compiler_the_refusal_says_so(write, tmp_path, monkeypatch):
+    for name in ("XDG_CACHE_HOME", "LOCKSTEP_CACHE"):
+        monkeypatch.setenv(name, str(tmp_path))
+    monkeypatch.setenv("CXX", "no-such-compiler")
+    with pytest.raises(lockstep.ProgramError, match=r"own cannot be built.* C\+\+ compiler"):
+        vectorised.build({"input": str(write("pace", "run 1")), "ranks": 1})
+
+
 def test_a_gang_loads_from_its_file(write):
     assert "Lockstep's kernels compute pace" in loading.load(write("pace", "run 1")).description
 

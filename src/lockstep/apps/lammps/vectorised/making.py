@@ -56,6 +56,12 @@ class Maker:
                 made.plugin = libraries.plugin(self._instance.lammps)
             except ProgramError as error:
                 made.lacking = " ".join(str(error).split())
+        for name in () if made.plugin else (each for each in names if each in LEARNED):
+            if not self._instance.lammps.has_style("pair", name):
+                raise ProgramError(
+                    f"this LAMMPS has no `pair_style {name}`, and Lockstep's own cannot be built: "
+                    f"{made.lacking}"
+                )
         return made.plugin
 
     def note_files(self, paths: Mapping[str, Path]) -> None:

@@ -46,7 +46,9 @@ def load() -> Any:
             f"LAMMPS {lammps.__version__} is too old; 22 Jul 2025 or later is needed"
         )
     # The wheel of LAMMPS does not find the MPI library of the wheel that it depends on.
-    if mpi := mpich_file("libmpi.so.12", "libmpi.12.dylib"):
+    # Its first one brings its own, and would hang beside another.
+    has_own = any(Path(lammps.__file__).parent.with_name("lammps.libs").glob("libmpi*"))
+    if not has_own and (mpi := mpich_file("libmpi.so.12", "libmpi.12.dylib")):
         for name, value in _ENVIRONMENT.items():
             os.environ.setdefault(name, value)
         # UCX would lock each `mmap`, so a fork beside another thread could leave MPI_Init waiting.
