@@ -24,8 +24,10 @@ Choosing the node with the most free space moves copies in circles, since a node
 ## The wait after a recovery
 
 The manual promises that a lost node's copies are made again before a new step is saved. Waiting whenever any home is filling would also stop a run whenever a node returns, and break P5 for large files.
-So the plan names the stores that a fault took, and the wait ends early if those very processes are back. It also ends once a search has failed twice, or a cut between two vaults would stop the run for good.
+So the plan names the stores that a fault took, and the wait ends early if those are back. At first only the same processes counted, and an independent test showed that a node which restarts during a cut then missed P5. One that still has the run's record now counts too, although its disk could have been put back. It also ends once a search has failed twice, or a cut between two vaults would stop the run for good.
 Our first version waited for ever if the run was stopped meanwhile, since homes that have everything stop reporting it. A seed of `--writing` found that.
+
+A bad sector under one of a node's two files of seals makes a run wait after a power cut. Writing each seal to both files would end that, for a further fsync in each step. It is not done yet.
 
 ## Costs
 

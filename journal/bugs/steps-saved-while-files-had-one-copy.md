@@ -6,7 +6,7 @@
 
 **Cause.** `saving` waited only for pieces and carried state, and the status looked at new homes only for a stopped run.
 
-**Fix.** A recovery notes the keepers and homes that it has lost (`Plan.lost`). No new step is saved until their heirs report their copies, or have searched in vain, or the very same processes are back. The status says so.
+**Fix.** A recovery notes the keepers and homes that it has lost (`Plan.lost`). No new step is saved until their heirs report their copies, or have searched in vain, or the lost nodes are back with their disks. The status says so.
 A running run now replaces a lost home at once, and not with its next step.
 
 **Cost.** See [the decision](../disk-errors.md#costs).

@@ -155,10 +155,17 @@ def test_a_run_that_stops_meanwhile_does_not_wait_for_copies_that_have_come_sinc
     story.reach(story.record.reach + 2)
 
 
-def test_a_run_goes_on_if_the_lost_home_was_only_cut_off():
-    story, home = with_a_home()
-    with mock.patch.object(HomeRepair, "_pass", return_value=False):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_run_goes_on_once_the_lost_home_is_back_with_its_disk(restarts):
+    (story, home), real = with_a_home(), HomeRepair._pass
+
+    def only_its_own(repair, *arguments):
+        return repair._node == home.name and real(repair, *arguments)
+
+    with mock.patch.object(HomeRepair, "_pass", only_its_own):
         story.begin(faults.cut_from_all, 8, home, "both")
+        if restarts:
+            story.begin(faults.kill_node, 1, home)
         story.recover()
         reach = story.record.reach
         story.run_until(lambda: story.record.published > reach, limit_s=15)

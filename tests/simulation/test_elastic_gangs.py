@@ -1,5 +1,7 @@
 """Gangs whose ranks follow the cores. `python -m tests.simulation --elastic` replays a seed."""
 
+import statistics
+
 import pytest
 
 from lockstep.controller.core.placement.balance import Balancer
@@ -33,7 +35,10 @@ def test_a_lost_node_costs_only_its_cores_until_it_returns(direction):
     story.begin(faults.cut_from_all, 20, story.hosts[2], direction)
     story.finish()
     assert counts(story.program) == [40, 38, 40]
-    assert story.step_s(2, 9) > 0.9 * story.step_s(20, 28)
+    # A sampled step comes late and the next one early, which must not count at a stretch's end.
+    stretches = ([story.step_s(n, n + 1) for n in range(*each)] for each in ((2, 9), (20, 28)))
+    before, after = map(statistics.median, stretches)
+    assert before > 0.9 * after
 
 
 def test_the_ranks_follow_a_fair_share():

@@ -14,7 +14,7 @@ from lockstep.board import bytes_of
 from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import vault as v
 from lockstep.protocol.control import Fatal
-from lockstep.protocol.record import Kind, Phase, Term
+from lockstep.protocol.record import Homes, Kind, Phase, Plan, Term
 from lockstep.protocol.result import Kept, receipt_of
 from tests.vault.harness import (
     BUNDLE,
@@ -413,3 +413,26 @@ def test_a_run_s_files_may_take_all_but_the_reserve(cramped):
     blobs = node.blobs(a=noise(2 * MB))
     for step in range(24):  # Beside 4 MiB of reserve, 2 of ballast and up to 6 for the journal.
         node.do(v.Write(key(step, kind=Kind.WRITTEN), blobs))
+
+
+def test_a_repair_that_fills_the_disk_leaves_its_run_room_to_go_on(cramped):
+    node, _ = cramped
+    plan = Plan(members=(node.member,), homes=Homes(pairs=((node.name, "other"),)))
+    node.keep(1000, plan=plan)
+    for nbytes, partition in ((2 * MB, 0), (MB // 8, 1)):
+        blobs = node.blobs(a=noise(nbytes))
+        for step in itertools.count():
+            write = node.ask(v.Write(key(step, partition, kind=Kind.WRITTEN), blobs))
+            if not wait([write], 1).done and node.disk.full:
+                break
+    node.write(key(1001, kind=Kind.WRITTEN), a=noise(MB))
+
+
+@pytest.mark.xfail(strict=True, reason="the latest seal is in only one of the two files")
+def test_a_search_gets_its_answer_if_one_file_of_the_seals_can_be_read(lab):
+    node = lab.node(faulty=True)
+    node.keep()
+    node.do(v.KeepSeal(RUN, seal := Kept(1, receipt_of(packed_result(0)))))
+    node.fault(f"bad-{next(node.folder.rglob('seals.?')).stat().st_ino}").touch()
+    node.restart().keep(generation=2, attempt=1)
+    assert getattr(node.call(v.SurveyCopies(RUN, 2)), "seals", None) == [seal]

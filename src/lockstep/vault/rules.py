@@ -105,6 +105,8 @@ def urgency(latest: RunRecord | None, key: Key) -> Urgency:
     oldest = latest is not None and key.step <= latest.published + 1
     if key.kind is Kind.PIECE:
         return Urgency.OLDEST if oldest else Urgency.LATER
+    if latest and key.kind.has_homes and key.step <= homes.due_through(latest, key.kind):
+        return Urgency.LATER  # A repair must not take the room in which runs go on.
     if key.kind in (Kind.KEPT, Kind.WRITTEN):
         return Urgency.OLDEST
     return Urgency.ESSENTIAL if oldest or key.kind is Kind.RESULT else Urgency.OLDEST

@@ -70,7 +70,7 @@ class Plan(Struct, frozen=True, dict=True):
     owed: tuple[str, ...] = ()  # They have been away from a gang, and have yet to get ranks again.
     excused: tuple[str, ...] = ()  # Drained from the crew before any layout. They keep their seats.
     # The keepers and homes that the last recoveries lost, until their copies are made again. Each
-    # has the incarnation that would bring them back, or 0.
+    # has the incarnation of the process that had them, or 0 if that has ended.
     lost: dict[str, int] = {}
 
     @functools.cached_property

@@ -58,6 +58,8 @@ class Space:
 
     def due_to_others(self, run: str, urgency: Urgency) -> int:
         """What the other runs need for their next steps, beyond the headroom of `urgency`."""
+        if urgency is Urgency.LATER:  # That headroom has their pieces, but not their archives.
+            return self._floor * bool(self.claims)
         claims = sum(nbytes for each, nbytes in self.claims.copy().items() if each != run)
         return claims + self._floor * (urgency is Urgency.ESSENTIAL)
 

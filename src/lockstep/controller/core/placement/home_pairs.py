@@ -93,9 +93,13 @@ def with_losses(record: RunRecord, membership: Membership) -> RunRecord:
 def restoring(record: RunRecord, membership: Membership, step: int) -> list[str]:
     """The stores that are still fetching what lost ones had up to `step`, unless those are back."""
     up = membership.up
-    if all(n in up and up[n].member.incarnation == was for n, was in record.plan.lost.items()):
-        return []
-    return [name for name in _behind(record, membership, step, frozenset()) if name in up]
+    behind = [name for name in _behind(record, membership, step, frozenset()) if name in up]
+
+    def is_back(name: str, incarnation: int) -> bool:
+        has_disk = record.id in up[name].hello.marks and name not in behind
+        return has_disk or up[name].member.incarnation == incarnation
+
+    return [] if all(n in up and is_back(n, was) for n, was in record.plan.lost.items()) else behind
 
 
 def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
