@@ -1,5 +1,7 @@
 # Taking back what an unsaved step has appended
 
+This was replaced: [the folder is part of the step](the-folder-is-part-of-the-step.md). Only `earlier_releases.py` still reads these notes.
+
 ## The problem
 
 `lockstep run` keeps the ranks' files as hard links in `written/`, so a byte is there as soon as it is written. After a kill, a stop or a failure, later ranks found the bytes of unsaved steps, and appended them a second time.

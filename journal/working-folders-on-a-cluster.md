@@ -1,5 +1,7 @@
 # A gang's working folder on a cluster
 
+This is how it began. [The folder is part of the step](the-folder-is-part-of-the-step.md) has what holds now: chunks, no limit, and local runs too.
+
 ## The problem
 
 `lockstep run` links what ranks write into the output folder. No node of a cluster has that folder, so a run there failed at its first log file, as did every sweep and Slurm job.

@@ -24,7 +24,7 @@ class Folders:
         for name in ("out/.lockstep", "out/files", "scratch"):
             (home / name).mkdir(parents=True, exist_ok=True)
 
-    def start(self, step, nodes=(0,)):
+    def start(self, step, nodes=(0,), replays=0):
         """`nodes` has one for each rank. The later steps were not saved."""
         self._launches += 1
         self.step, self.nodes, name, count = step, nodes, f"g{self._launches}", max(nodes) + 1
@@ -45,7 +45,9 @@ class Folders:
                     file.write_text(text)
             (bundle := self.home / f"bundle-{node}").mkdir(exist_ok=True)
             owners = pack_indices(nodes)
-            launch = Launch(owners, ["host"] * count, node, step, [], owners, first_new=step)
+            launch = Launch(
+                owners, ["host"] * count, node, step - replays, [], owners, first_new=step
+            )
             given = bundle, name, launch, fence, self.home / "scratch", {}, True
             folder = working_folder.WorkingFolder(*given)
             folder.build({at: before.get(at, {}) for at, its in enumerate(nodes) if its == node})

@@ -206,3 +206,26 @@ def test_only_a_trajectory_that_is_begun_afresh_is_set_aside(folders, mode, cell
     assert lengths == (
         {"md.traj": 7} if mode == "a" else {"md.traj": 4, "md.traj.before-step-1": 3}
     )
+
+
+def test_a_replay_finds_what_the_saved_steps_have_written(folders):
+    start(folders, 0)
+    for letter in "abcd":
+        append(folders, log=letter)
+    assert contents_of(folders.start(3, replays=2)) == {"log": b"abc"}
+
+
+@pytest.mark.parametrize("repeats", [True, False], ids=["writes again", "writes nothing"])
+def test_a_replay_may_make_its_folders_again_or_leave_them_out(folders, repeats):
+    for replays in (0, 2):
+        path = folders.start(3 * (replays > 0), replays=replays)
+        folders.look()
+        for step in range(replays > 0, 3):
+            if repeats or not replays:
+                (path / f"at-{step}").mkdir(), (path / f"at-{step}/frame").write_text(str(step))
+                (path / f"link-{step}").symlink_to(f"at-{step}/frame")
+                step and (path / "latest").unlink(), (path / "latest").symlink_to(f"at-{step}")
+            folders.look() if replays else folders.end_step()
+        assert [each.read_text() for each in sorted(path.glob("link-*"))] == [*"012"]
+    folders.end_step()
+    assert folders.lines[3] == {"step": 3}

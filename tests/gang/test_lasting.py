@@ -118,7 +118,7 @@ def test_only_the_node_of_a_rank_that_dies_gets_new_processes(local, tmp_path):
 
 @pytest.mark.parametrize(
     "deed",
-    ["time.sleep(1000)", "Path('log').touch()"],
+    ["time.sleep(1000)", "Path('log').write_text('a')"],
     ids=["that does not wait", "that has written a file"],
 )
 def test_a_rank_that_cannot_last_is_replaced_at_no_further_cost(local, tmp_path, deed):

@@ -381,3 +381,64 @@ def test_a_read_of_a_stream_that_is_for_writing_is_no_failed_write(cluster, tmp_
             libc.fputs(b".", log), os.path.exists("sets errno"), step.save("x", 0)
     """
     assert values(cluster.submit(gang(tmp_path, code, 1, 2, mpi=False))) == [[0], [0]]
+
+
+def test_holes_take_no_room(folders):
+    with (start(folders, 0) / "sparse").open("wb") as file:
+        for step in range(2):
+            file.seek(step * 20 << 20), file.write(b"1"), file.truncate((step + 1) * 30 << 20)
+            folders.end_step(), folders.fetch()
+    assert folders.fetch()["sparse"] == (start(folders, 2) / "sparse").read_bytes()
+    files = (each for each in folders.home.rglob("*") if each.is_file())
+    assert sum(each.stat().st_blocks * 512 for each in files) < 9 << 20
+
+
+def test_a_cluster_saves_over_256_mib(cluster, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            with open("dump", "ab") as dump:
+                step.number or dump.truncate(300 << 20), dump.write(b"1")
+            step.save("x", os.path.getsize("dump") - (300 << 20))
+    """
+    (run := cluster.submit(gang(tmp_path, code, 1, 1, mpi=False))).wait()
+    run.resume(gang(tmp_path, code, 1, 2, mpi=False))
+    assert values(run) == [[1], [2]]
+
+
+def test_a_local_run_shows_the_files_of_a_gang_that_keeps_none(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            Path("log").write_text(str(step.number)), step.save("x", 0)
+    """
+    for steps in (1, 2):
+        written = run_locally(tmp_path, code, steps, ranks=1, keeps_files=False)
+    assert sorted(contents_of(written).values()) == [b"0", b"1"]
+
+
+def test_an_exit_handler_that_the_program_registers_while_it_loads_runs(tmp_path):
+    code = """
+    import atexit
+    STEPS = []
+    atexit.register(lambda: STEPS and Path("summary").write_text(str(STEPS)))
+    def main(rank):
+        for step in rank.steps():
+            STEPS.append(step.number), step.save("x", 0)
+    """
+    assert contents_of(run_locally(tmp_path, code, 2, ranks=1)) == {"summary": b"[0, 1]"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no read of such a copy is seen")
+def test_a_rank_does_not_read_an_outdated_copy_of_another_node_s_file(folders):
+    start(folders, 0, nodes=(0, 1)), append(folders, dump="0")
+    start(folders, 1, nodes=(0, 1)), append(folders, dump="1")
+    seen = (folders.paths[1] / "dump").read_text()
+    assert seen == "01" or folders.end_step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a file to rewrite")
+def test_one_step_s_file_stays_if_later_ranks_write_it_anew_just_once(folders):
+    start(folders, 0), append(folders, log="0")
+    (start(folders, 1) / "log").write_text("1"), folders.end_step()
+    assert sorted(folders.fetch().values()) == [b"0", b"1"]

@@ -164,7 +164,8 @@ class RanksFiles:
             base = base if builds_on_folder or recipe.base != name else None
             if not (is_ours and base == path and recipe.add_to(path)):
                 progress.stamps |= {name: _stamp(path) or []} if is_ours else {}
-                if not (base or recipe.may_be_whole):
+                is_hopeless = builds_on_folder and name in progress.lacking
+                if is_hopeless and not (base or recipe.may_be_whole):
                     return False
                 self._folder.mkdir(exist_ok=True)
                 if not recipe.make(draft := self._folder / _DRAFT, base):

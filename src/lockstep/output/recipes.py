@@ -76,7 +76,7 @@ class Recipe(NamedTuple):
             for at, data in (span for part in self.parts for span in part.spans()):
                 file.seek(at)
                 file.write(data)
-            file.flush()
+            file.truncate(self.change.nbytes)
             if self.fits(path):
                 return True
             file.truncate(had)

@@ -61,6 +61,7 @@ class Entry(Struct, frozen=True, array_like=True, omit_defaults=True):
     link: bytes = b""  # A link's text. For a file with hard links, the first of its names.
     is_to_input: bool = False  # The link leads to the program's own copy of what its text names.
     is_as_given: bool = False  # It has an input's bytes, with another mode or further names.
+    born: int = -1  # The step that made this link or folder, whatever a link has said since.
 
     def rank(self) -> tuple[int, int, bytes, int, Kind, bytes]:
         """The higher counts. Of one launch's nodes, all may open what one writes."""

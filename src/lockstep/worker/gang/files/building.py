@@ -18,6 +18,7 @@ from lockstep.protocol.saved_folder import Entry, Index, Kind, Maker, Pack, Shar
 from lockstep.worker.gang.files import stand_ins
 from lockstep.worker.gang.files.stand_ins import StandIns
 from lockstep.worker.gang.files.tree import Tree
+from lockstep.worker.gang.files.versions import HOLE
 
 SMALL_BYTES = 16 << 20
 """The smallest files travel to all nodes, up to so many bytes together."""
@@ -122,8 +123,9 @@ def give_saved(
         (path := tree.path_of(name)).parent.mkdir(parents=True, exist_ok=True)
         with path.open("wb") as file:
             if saved.holders[name] in own:
-                file.writelines(contents(name))
-            elif name not in travelling:
+                for chunk in contents(name):
+                    file.seek(len(chunk), os.SEEK_CUR) if chunk == HOLE else file.write(chunk)
+            if saved.holders[name] in own or name not in travelling:
                 file.truncate(entry.nbytes)
     due = defaultdict[int, deque[tuple[bytes, int]]](deque)
     for name in travelling:

@@ -229,7 +229,9 @@ class CarriedFolder:
                 holding.add(digest, self._watch.chunks[digest])
         life = afresh.life_after(old, now, name not in self._claims[self._holder_of(name)])
         is_shared = old.is_shared or name in self._shared
-        return structs.replace(new, since=self._since, step=step, life=life, is_shared=is_shared)
+        born = old.born if old.kind is new.kind or new.maker else step
+        new = structs.replace(new, life=life, is_shared=is_shared, born=born)
+        return structs.replace(new, since=self._since, step=step)
 
     def _claim(self, name: bytes, last: Claim | None, saved: Version, now: Version) -> Claim:
         had_earlier = saved.entry.nbytes > 0 and name not in self._cleared

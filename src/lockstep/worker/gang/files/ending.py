@@ -1,16 +1,21 @@
 """Does for a rank what an exit does for a program, since its process is only ever killed."""
 
 import atexit
+import inspect
+import itertools
 import logging
 import multiprocessing.util
+import os
 import threading
-from typing import ClassVar
+from typing import Any, ClassVar
+
+from lockstep.worker import canonical
 
 
 class _KeepAlive:
     """`atexit` lists no handlers, but `unregister` compares each with its argument."""
 
-    handlers: ClassVar[list[object]] = []
+    handlers: ClassVar[list[Any]] = []
 
     def __call__(self) -> None: ...
 
@@ -19,13 +24,24 @@ class _KeepAlive:
         return False
 
 
+def _is_of_the_program(handler: Any) -> bool:
+    file = getattr(inspect.getmodule(getattr(handler, "func", handler)), "__file__", None)
+    home = canonical.bundle_folder
+    return bool(home and file and os.path.realpath(file).startswith(f"{home}/"))
+
+
 class ExitHandlers:
-    """Those that are registered from now on. Earlier ones belong to the process that forked."""
+    """The program's own, and all later ones. Libraries' earlier ones belong to the fork server."""
 
     def __init__(self) -> None:
         # Freeing a handler can wait for threads that the fork has lost, as OVITO's does.
+        known = len(_KeepAlive.handlers)
         atexit.unregister(_KeepAlive())
-        atexit._clear()
+        if any(map(_is_of_the_program, found := _KeepAlive.handlers[known:])):
+            for handler in itertools.filterfalse(_is_of_the_program, found):
+                atexit.unregister(handler)
+        else:
+            atexit._clear()
         self._inherited = multiprocessing.active_children()
 
     def run(self) -> None:

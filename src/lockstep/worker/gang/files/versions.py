@@ -18,6 +18,8 @@ from lockstep.protocol.saved_folder import CHUNK_BYTES, GONE, Entry, Kind, diges
 from lockstep.worker.gang import proc
 from lockstep.worker.gang.files import descriptors
 
+HOLE = bytes(CHUNK_BYTES)
+
 _PAGE_BYTES, _PAGE_DIGEST_BYTES = 4096, 8
 _HEAD_BYTES, _END_BYTES, _SAMPLE_BYTES = 128, 1024, 64
 _GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
@@ -107,7 +109,9 @@ def read(
         else:
             pages.append(_page_digests(chunk))
             had = min(CHUNK_BYTES, old.entry.nbytes - nbytes) if is_known else 0
-            for start, length in _differences(chunk, pages[at], old.pages[at] if had else b"", had):
+            is_beyond = nbytes >= old.entry.nbytes and chunk == HOLE  # A file grows by zeros.
+            others = _differences(chunk, pages[at], old.pages[at] if had else b"", had)
+            for start, length in () if is_beyond else others:
                 joins = bool(spans) and sum(spans[-1]) == nbytes + start
                 first = spans.pop()[0] if joins else nbytes + start
                 spans.append((first, nbytes + start + length - first))
@@ -118,7 +122,9 @@ def read(
             break
     facts = whole.digest(), nbytes, stat.S_IMODE(found.st_mode), found.st_mtime_ns
     entry = Entry(Kind.FILE, *facts, b"".join(digests))
-    continues = _continues(fd, nbytes, nbytes - sum(length for _, length in spans), old)
+    common = min(nbytes, old.entry.nbytes, len(olds) * CHUNK_BYTES)
+    kept_bytes = common - sum(min(n, common - at) for at, n in spans if at < common)
+    continues = _continues(fd, nbytes, kept_bytes, old)
     return Version(entry, (*pages,), _samples_of(fd, nbytes), (*spans,), continues)
 
 

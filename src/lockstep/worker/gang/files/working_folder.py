@@ -13,7 +13,7 @@ import shutil
 import stat
 import subprocess
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +26,7 @@ from lockstep.folders import remove_tree
 from lockstep.linux import syscalls
 from lockstep.model.packs import Chunks
 from lockstep.protocol.confinement import MEMORY_VARIABLE
-from lockstep.protocol.file_changes import Changes
+from lockstep.protocol.file_changes import Changes, with_suffix
 from lockstep.protocol.gang import (
     INDEX,
     PACK,
@@ -43,6 +43,7 @@ from lockstep.worker.gang.files import building, earlier_releases
 from lockstep.worker.gang.files.building import Peers
 from lockstep.worker.gang.files.carried import CarriedFolder
 from lockstep.worker.gang.files.holding import Holding, Shelf
+from lockstep.worker.gang.files.replayed import Replayed
 from lockstep.worker.gang.files.stand_ins import StandIns
 from lockstep.worker.gang.files.tree import OUTSIDE, Tree
 from lockstep.worker.gang.files.versions import Stamp
@@ -74,7 +75,7 @@ class WorkingFolder:
         self._peers, self._scratch = Peers(launch.node, len(launch.hosts), fence), scratch
         self._program, self._written = entry_of(self._bundle).parent, written_folder()
         # Tasks may write to a log too, so its bytes depend on the nodes. Only a local run keeps it.
-        self._keeps_logs = bool(self._written and keeps_files)
+        self._keeps_logs = bool(self._written)
         self.printed = [
             fd for fd in opened if not self._keeps_logs and self._is_log(fd, opened[fd])
         ]
@@ -86,6 +87,7 @@ class WorkingFolder:
         self._tree = self._tree_at(top := top_of(bundle, gang))
         self._stand_ins, self._shelf = StandIns(top.parent), Shelf(gang, launch.node)
         self._writes = self._writes_in(self._tree)
+        self._replayed = Replayed(self._tree, {}, 0)
         self.carried: CarriedFolder | None = None
         self.notes: Path | None = None  # Of an earlier release, if its files are taken over.
         self._first: dict[bytes, Stamp] = {}  # The folder as it was built, if it is not carried.
@@ -123,6 +125,8 @@ class WorkingFolder:
         )
         self._replaceable = {str(tree.path_of(name)) for name in self.carried.links_of_starts()}
         watch.renew_inputs()
+        self._replayed = Replayed(tree, saved.entries, self._launch.first_step)
+        self._replayed.hide()
         syscalls.return_freed_memory()
 
     def is_blank(self) -> bool:
@@ -164,8 +168,13 @@ class WorkingFolder:
             self._writes.require_success(has_files=False)
             found = self._tree.scan().items() - self._first.items()
             lost = (name for name, stamp in found if stat.S_ISREG(stamp.mode) and stamp.nbytes)
+            if self._written and not self._launch.is_trial:
+                self._show(self._written, lost)
+                return
         else:
+            self._replayed.bring_back()
             self.carried.look(self._is_starting)
+            self._replayed.hide(has_ended_step=not (self._is_starting or marks))
             self._writes.require_success(self.carried.has_files())
             if marks:
                 self.carried.mark()
@@ -173,9 +182,8 @@ class WorkingFolder:
             lost = (name for name in self.carried.unsaved() if name.startswith(OUTSIDE))
         if not self._launch.is_trial and (name := min(lost, default=None)):
             raise ProgramError(
-                f"a rank has written {os.fsdecode(name)}, which would be lost: only files that "
-                "main() opens within the working folder are kept, unless keeps_files is off. "
-                + _ADVICE
+                f"a rank has written {os.fsdecode(name)}, which would be lost: only files within "
+                "the working folder are kept, and only of a gang with keeps_files. " + _ADVICE
             )
 
     def end_step(self, step: int) -> dict[int, Changes]:
@@ -218,6 +226,16 @@ class WorkingFolder:
         with contextlib.suppress(OSError):
             command, variables = ["rm", "-rf", str(self._tree.top)], {"PATH": os.defpath}
             subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd="/", env=variables)
+
+    def _show(self, written: Path, names: Iterable[bytes]) -> None:
+        """A local run does not fail for the files of a gang that keeps none. No step has them."""
+        node, step = self._launch.node, self._launch.first_new
+        for name in names:
+            suffix = f".from-node-{node}" * (node > 0 and not self._tree.is_of_a_log(name))
+            shown = with_suffix(
+                name.replace(OUTSIDE, b""), suffix + f".from-step-{step}" * (step > 0)
+            )
+            _put(self._tree.path_of(name), written / os.fsdecode(shown))
 
     def _tree_at(self, top: Path) -> Tree:
         logs = {path: path in self._rotating for path in self._logs}
