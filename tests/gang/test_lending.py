@@ -83,20 +83,29 @@ def test_a_user_s_task_is_no_guest_whether_the_others_are(cluster, tmp_path, oth
     assert run.status().record.totals.recoveries == 0
 
 
-# In step 2 its thread keeps a loan for longer than a rank may hang.
+# Once, a task starts a thread during a loan, and keeps that for longer than a rank may hang.
 LATE = """
 import threading
+from lockstep.board import suspended_s
 
 @lockstep.task
 def look(x, partition):
-    if (x, partition) == (8, 3):
-        (thread := threading.Thread(target=time.sleep, args=[12])).start()
+    pauses, until = set(), time.thread_time() + 0.1
+    while len(pauses) < 9 and time.thread_time() < until:
+        pauses.add(suspended_s())
+    if len(pauses) == 9 and not (HERE / "late").exists():
+        (HERE / "late").touch()
+        (thread := threading.Thread(target=time.sleep, args=[15])).start()
         thread.join()
     return x
 """
 
 
 def test_a_late_loan_ends_with_its_task_and_accuses_no_node(cluster, tmp_path):
-    run = cluster.submit(gang(tmp_path, AS_BUNDLED + WAITING + LATE, ranks=4, steps=5))
-    assert values(run) == [[4 * step] * 4 for step in range(5)]
-    assert run.status().record.totals.recoveries == 0
+    run = cluster.submit(gang(tmp_path, AS_BUNDLED + WAITING + LATE, ranks=4, steps=300))
+    since = 0
+    for line in run.results():
+        assert line["x"] == [4 * line["step"]] * 4
+        if (since := since + (tmp_path / "late").exists()) == 5:
+            break
+    assert since == 5 and run.status().record.totals.recoveries == 0

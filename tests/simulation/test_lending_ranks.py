@@ -1,12 +1,13 @@
 """A gang's turn suspends its analysis, which then runs in the ranks' waits."""
 
+import functools
 from unittest import mock
 
 import pytest
 
 from lockstep.node.core import events
 from lockstep.node.core.gang.following import Following
-from tests.simulation import faults
+from tests.simulation import faults, scenario
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.scenario import heal, play, waiting_gangs
@@ -77,3 +78,13 @@ def test_the_promises_hold(like, first):
     seeds = range(first, first + 5)
     outcomes = {n: waiting_gangs(n, like=like)[1] for n in seeds}
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_they_hold_for_users_tasks_too(monkeypatch, seed):
+    """The simulated workers assert that none is suspended."""
+    if seed % 2:
+        assert scenario.gangs(seed, waits=0.3, is_bundled=False)[1] == []
+    else:
+        monkeypatch.setattr(scenario, "Program", functools.partial(Program, is_bundled=False))
+        assert play(seed)[1] == []
