@@ -15,3 +15,20 @@ The step begins again from the image with which the one before ended. That has m
 The check is a call within the timestep. One after the step would have been simpler, but it may list the neighbours again, and the digits would then depend on the length of a step. So a run that `fix halt` ends has no check on its last timestep, which is not known in advance. A minimisation's end is known from `Update`.
 
 A check is still a sample. A test spoilt a kernel by a short cutoff, and conjugate gradients then stopped just before that cliff, where kernel and LAMMPS agree.
+
+## Costs
+
+These are milliseconds of CPU time a timestep, on one rank with 1,024 to 4,096 atoms, as the median over a run's steps. The releases ran in turn, three times, on a machine with three times as many busy processes as CPUs. So differences of a fifth are noise.
+
+| | Timesteps a step | 0.10.0 | Now | Ratio of the medians |
+|---|---|---|---|---|
+| EAM | 100 | 1.28, 1.36, 1.11 | 1.40, 0.97, 0.88 | 0.8 |
+| EAM | 10 | 2.67, 2.84, 2.18 | 3.54, 2.47, 2.45 | 0.9 |
+| Tersoff | 100 | 0.68, 0.70, 0.54 | 0.77, 0.70, 0.54 | 1.0 |
+| MEAM, solid | 100 | 1.83, 1.85, 1.26 | 2.12, 2.02, 1.38 | 1.1 |
+| MEAM, from 5,000 K | 100 | 2.06, 2.04, 1.37 | 2.28, 1.89, 1.70 | 0.9 |
+| MEAM, with a skin of 0.3 Å and `delay 10` | 100 | 1.90, 1.89, 1.47 | 2.75, 2.55, 1.96 | **1.3** |
+| SNAP with ZBL | 100 | 7.1, 7.1, 6.1 | 11.7, 11.8, 7.4 | **1.6** |
+| SNAP with ZBL | 10 | 8.0, 8.3, 7.3 | 52, 31, 31 | **3.9** |
+
+One call of LAMMPS's SNAP costs as much as 30 to 60 of the kernel's. A check of a sixteenth of the atoms in each step would save most of that, since SNAP and ACE compute atom by atom. It was not built: a difference at one atom could then pass 15 saved steps.

@@ -130,6 +130,7 @@ def test_they_agree_with_lammps_on_two_ranks_that_are_killed(name, script, write
 
 
 AGAIN = "run 10; write_restart a.restart; clear; read_restart a.restart"
+NO_STRESS = "undump d; uncompute s"  # For which LAMMPS's own code would run.
 # A material, the lines, and why LAMMPS's own code computes it in the end, if it does.
 EDGES = {
     "fix adapt": (
@@ -162,10 +163,10 @@ EDGES = {
         "dump_modify c sort id; run 15",
         None,
     ),
-    "a table": ("eam/fs", "run 5; pair_write 1 1 9 r 2 5 a.txt x; run 15", None),
+    "a table": ("eam/fs", f"{NO_STRESS}; run 9; pair_write 1 1 9 r 2 5 a.txt x; run 15", None),
     "a table after a halt": (
         "eam/fs",
-        "variable s equal step; fix 2 all halt 1 v_s > 6 error continue; run 30; "
+        f"{NO_STRESS}; variable s equal step; fix 2 all halt 1 v_s > 6 error continue; run 30; "
         "pair_write 1 1 9 r 2 5 a.txt x",
         None,
     ),
