@@ -70,6 +70,7 @@ The second misses its goal of 1.1. Its ranks still wait for 0.49 of the time, an
 ## Open
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
+- An analysis with round trips through a node whose ranks never wait gets on only in the pauses, where long tasks of the next step go first. The files of a working folder add such trips. On two nodes of one core, a rank then lent in 4 of 21 steps, and in 19 with `keeps_files=False`.
 - Ranks that share a core do not lend, and neither do programs that a rank has started with `execute`.
 
 ## What a user sees
