@@ -61,4 +61,13 @@ Ids were matched by distance whenever the number of atoms changed. An entry in `
 
 ## Cost
 
-Measured below.
+The rank's CPU time, on a host with a load of about 100. Old and new ran in turn, three times each.
+
+| | 0.10.0 | Now |
+|---|---|---|
+| A step without timesteps, 32 atoms under EMT | 15 to 22 ms | 19 to 32 ms |
+| The same of LAMMPS, 32,000 atoms, now with a restart file | 33 to 38 ms | 36 to 54 ms |
+| 100 timesteps of those 32 atoms | 356 to 450 ms | 500 to 576 ms |
+| The fastest of 300 single timesteps, with both running at once | 2.48 to 2.50 ms | 2.61 to 2.72 ms |
+
+The third row did not repeat. Timed beside a fixed loop, which takes the host's load out, a timestep took 3.42 to 3.47 of that loop before, and 3.39 to 3.58 now. A quiet host has not measured it.

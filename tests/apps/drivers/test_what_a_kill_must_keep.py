@@ -182,3 +182,34 @@ def test_the_set_up_finds_the_inputs_that_steps_have_moved(cluster, tmp_path, wh
     lines = lines_of(run(path)) if where == "local" else cluster.submit(path).results()
     assert [line["found"] for line in lines] == [{"a.done": "a", "c.done": "c", "c.in": "new"}] * 4
     assert (tmp_path / "died").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="each save lays a set out as a restore would")
+def test_a_set_has_the_order_of_plain_python(tmp_path):
+    code = SITES.replace("driver.publish(sites=str(empty))", 'Path("sites").write_text(str(empty))')
+    path = write(tmp_path, ASE + code.replace("step == 2 and die_once()", ""))
+    assert files_in(run(path) / "written") == plain(path)
+
+
+@pytest.mark.xfail(strict=True, reason="a small change passes for a self-consistent field's")
+def test_a_handle_that_starts_afresh_changes_no_digit(tmp_path):
+    code = """
+import ctypes
+
+class Warm(EMT):
+    def calculate(self, *given):
+        super().calculate(*given)
+        self.calls[0] += 1
+        self.results["forces"] = self.results["forces"] + 1e-5 * self.calls[0]
+
+def main(driver):
+    atoms = copper(1)
+    atoms.calc = Warm()
+    atoms.calc.calls = ctypes.pointer(ctypes.c_int())
+    for step in driver.steps(atoms):
+        VelocityVerlet(atoms, units.fs).run(3)
+        np.save("last.npy", atoms.positions)
+        step == 2 and die_once()
+"""
+    path = write(tmp_path, ASE + code)
+    assert files_in(run(path) / "written") == plain(path)
