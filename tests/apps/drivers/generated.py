@@ -226,6 +226,11 @@ VARIABLES = {
         "rows@.writerow(pool@.map(abs, [step])); file@.flush()", "", "import csv, multiprocessing",
         is_of_set_up=True,
     ),
+    "views of a dict": Part("all@ = {}; some@ = all@.values()", "all@[step] = 1", "len(some@)"),
+    "column": Part(
+        "import pandas\ntable@ = pandas.DataFrame({'a': np.zeros(4)}); before@ = table@['a']",
+        "if step > 1: table@.loc[step, 'a'] = 5.0", "before@.sum()",
+    ),
     "trajectory": Part(
         "md.attach(stack.enter_context(Trajectory('all@.traj', 'w', atoms)))", "", "",
     ),
@@ -293,6 +298,14 @@ FILES = {
         "open(f'{far@}/all', 'a').write(str(step))\n"
         "for n@ in range(300): Path(far@, f'{step}.{n@}').write_text('1')",
         "", is_of_set_up=True,
+    ),
+    "begun by a step": Part(
+        "", "atoms.write(f'{FAR}/md@.xyz', append=True)", "", is_of_set_up=True
+    ),
+    "read with next": Part(
+        "Path('rows@').write_bytes('é,1\\r\\n2\\n3\\n4\\n5\\n6\\n'.encode())\n"
+        "rows@ = open('rows@', encoding='utf-8'); next(rows@)",
+        "", "next(rows@) if step % 2 else rows@.readline()",
     ),
     "log elsewhere": Part(
         "other@ = VelocityVerlet(small(@), units.fs, logfile=f'{FAR}/md@.log')\n"

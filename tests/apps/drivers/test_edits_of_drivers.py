@@ -17,7 +17,9 @@ bound = functools.partial(max, <partial|300|500>)
 counter = <counter|0|5>
 <removed|def spare(): return 1|>
 unseeded, BEGAN = np.random.default_rng(), time.time()
-np.random.seed(<seed|1|2>)
+CHOSEN = <choice|min|max>
+def seed_all(): np.random.seed(<seed|1|2>)
+seed_all()
 
 @dataclasses.dataclass
 class Given:
@@ -40,6 +42,9 @@ def compiled():
 
 @functools.cache
 def cached():
+    return inner()
+
+def inner():
     return <cached|300|500>
 
 def prepare(atoms, times=<used default|1|2>):
@@ -49,7 +54,9 @@ def prepare(atoms, times=<used default|1|2>):
 def main(driver):
     atoms, given, seen, first = copper(1), Given(), {}, {}
     low = prepare(atoms)[:, 2] <comparison|<|>=> 1
-    md = VelocityVerlet(atoms, units.fs)
+    md, chosen = VelocityVerlet(atoms, units.fs), CHOSEN
+    class Local:
+        kelvin = <local class|300|500>
     md.attach(lambda: seen.update(early=<early observer|300|500 + 0 * len(low)>))
     for step in driver.steps(atoms):
         if step == 0:
@@ -90,6 +97,7 @@ def test_each_edit_takes_effect_or_is_refused(tmp_path):
     out = run(edited(tmp_path, 1))
     for edits, names in [
         ({"comparison", "sign"}, ["the lines before the loop", " prepare()"]),
+        ({"choice", "local class"}, ["CHOSEN", "Local"]),
         ({"seed", "used default", "field"}, ["a call at the top", "of prepare()", "Given"]),
         (
             {"list", "object", "partial", "counter", "table"},

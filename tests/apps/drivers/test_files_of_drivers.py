@@ -79,14 +79,15 @@ def main(driver):
 """
 
 
-def test_what_another_run_has_appended_is_not_lost(tmp_path):
+@pytest.mark.parametrize("mode", "aw")
+def test_what_another_run_has_appended_is_not_lost(tmp_path, mode):
     code = ASE + SHARED.format(far=str(far := tmp_path / "all"), dies_in=None)
+    code = code.replace('open("a")', f"open({mode!r})", 1)
     run(write(tmp_path, code, steps=1))
     with far.open("a") as file:
         print("another's", file=file)
     assert len(lines_of(run(write(tmp_path, code, steps=2)))) == 2
-    assert far.read_text().split() == ["head", "0", "1"]
-    assert (tmp_path / ".all.unsaved").read_text() == "another's\n"
+    assert far.read_text().split() == ["head", "0", "another's", "1"]
 
 
 @pytest.mark.xfail(strict=True, reason="nothing has noted the file before the first save")

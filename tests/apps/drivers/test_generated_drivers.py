@@ -18,6 +18,8 @@ def parts():
     found = generated.VARIABLES | generated.FILES
     if not importlib.util.find_spec("lammps"):
         del found["calculators of LAMMPS"]
+    if not importlib.util.find_spec("pandas"):
+        del found["column"]
     return [*found.values()]
 
 

@@ -94,7 +94,7 @@ class Watch:
             module = self._own.module_of(variables)
             if (
                 module is not None
-                and code.co_flags & _IS_A_FUNCTION
+                and (code.co_flags & _IS_A_FUNCTION or "<locals>" in code.co_qualname)
                 and code != self._own.main.__code__
             ):
                 name = f"{Edit(module, code.co_qualname)}()"
@@ -122,7 +122,7 @@ class Watch:
             functions = own_code.functions_in(value)
             if any(each.__code__ in self.called for each in functions):
                 used.append(f"a default of {edit}()")
-            elif edit.module == ARGUMENTS or (edit.name in self._names and not functions):
+            elif edit.module == ARGUMENTS or self._is_used(edit.name, functions):
                 used.append(str(edit))
             elif _owner_of(edit) in changed and (changed.get(edit) or not self._is_fixed(value)):
                 held.append(str(edit))
@@ -141,6 +141,14 @@ class Watch:
             for module, before in saved.variables.items()
             for name in before.keys() - now.variables.get(module, before).keys()
         ]
+
+    def _is_used(self, name: str, functions: list[FunctionType]) -> bool:
+        """The set-up may hold a function that is edited, but not one that is no longer chosen."""
+        if any(self._own.has(e) and name.rpartition(".")[2] == e.__name__ for e in functions):
+            return False
+        programs = (each.names for each in self._first if each.calls & {"for_ase", "for_lammps"})
+        may_read_any = self._names & own_code.ANY_GLOBAL and not any(name in e for e in programs)
+        return name in self._names or bool(may_read_any)
 
     def _edited(self, saved: Record) -> Iterator[Edit]:
         for module, variables in self.record.variables.items():
@@ -184,8 +192,9 @@ class Watch:
             for name, each in found.items()
         }
         calls = statements.calls_among(source or [])
-        self.record.calls[module] = set_up.short(repr([each.text for each in calls]), 0)
-        self._names.update(*(each.names - each.calls for each in calls))
+        texts, names = statements.texts_and_names(calls, lines)
+        self.record.calls[module] = set_up.short(repr(texts), 0)
+        self._names |= names
 
     def _note_import(self, module: ModuleType) -> None:
         self._sources[module.__name__] = source = _statements_of(vars(module), self._own)

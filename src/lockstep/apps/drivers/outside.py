@@ -41,7 +41,7 @@ class Mark(Struct, array_like=True):
 class File(Struct, array_like=True):
     is_own: bool = False
     is_of_set_up: bool = False  # That has made it, and must not find it again.
-    may_be_shared: bool = False  # It was begun by appending, as other runs may do too.
+    may_be_shared: bool = False  # The run has made it and appends to it, as others may do too.
     grows: bool = False
     mark: Mark | None = None
     stamp: tuple[int, int] | None = None  # When it was marked.
@@ -61,6 +61,7 @@ class Outside:
         """With what each rank has `saved`."""
         own, self._step = saved[rank.number], rank.first_step
         self._token = saved[0].token or secrets.token_hex(6)
+        self._present = self._step
         self._saved_ns = max(each.at_ns for each in saved)
         self._files, self._folders = {**own.files}, {*own.folders}
         ours = rank.working_folder, rank.scratch, lockstep.unzipped_bundle().folder
@@ -125,8 +126,12 @@ class Outside:
             name for name in stamps.keys() - self._touched if stamp_of(name) != stamps[name]
         ]:
             self._touch(name, is_afresh=False)  # Another program has written it.
+        for name in self._touched & self._files.keys():
+            self._sign(name)  # Also one that was not there yet.
+        self._present += 1
         for name in processes.files_written_by(processes.family()) & {*self._files, *self._begun}:
             self._touch(name, is_afresh=False)
+            self._sign(name)
         for name in self._touched & self._files.keys():
             self._files[name].mark, self._files[name].stamp = mark_of(Path(name)), stamp_of(name)
             if not self._files[name].mark:
@@ -162,6 +167,11 @@ class Outside:
                 self._removed.add(name)
         elif not self.is_setting_up:
             self._touch(name, is_afresh and (event == "open" or is_there))
+            if event == "open" and not is_afresh:
+                file = self._files[name]
+                file.is_own |= not is_there
+                file.may_be_shared |= file.is_of_set_up or not is_there
+                self._sign(name)
         elif not self._step:
             if not is_there and name not in self._begun and name not in self._files:
                 self._made.add(name)
@@ -192,6 +202,17 @@ class Outside:
             file.is_own, file.may_be_shared = True, False
         file.grows |= not is_afresh
         self._touched.add(name)
+
+    def _sign(self, name: str) -> None:
+        """Notes on a file that the present step adds to it. Any other growth is another run's."""
+        if self._files[name].may_be_shared:
+            with contextlib.suppress(OSError):
+                os.setxattr(name, f"user.lockstep.{self._token}", str(self._present).encode())
+
+    def _may_have_unsaved(self, path: Path) -> bool:
+        with contextlib.suppress(OSError):  # Not all file systems have such notes.
+            return int(os.getxattr(path, f"user.lockstep.{self._token}")) >= self._step
+        return True
 
     def _leave_child(self) -> None:
         """A pool's worker would never learn that the set-up has ended."""
@@ -250,6 +271,8 @@ class Outside:
 
     def _cut_back(self, path: Path, file: File) -> None:
         assert file.mark
+        if file.may_be_shared and not self._may_have_unsaved(path):
+            return
         if file.may_be_shared and path.stat().st_size > file.mark.length:
             with (
                 path.open("rb") as source,

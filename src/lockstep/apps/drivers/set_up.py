@@ -18,6 +18,7 @@ from lockstep import ProgramError
 LOOP = "for step in driver.steps(...):"
 _SCALARS = (int, float, complex, str, bytes, type(None), np.number, PurePath)
 _NAMING = ("LOAD_", "STORE_", "BINARY_OP", "IMPORT_", "KW_NAMES")
+_OF_A_CLASS = ("__firstlineno__", "__static_attributes__")  # They change with allowed edits.
 _ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _FILLING = ("CACHE", "EXTENDED_ARG", "SWAP", "NOT_TAKEN")
 _CLOSING = (
@@ -107,6 +108,8 @@ def _digest(code: CodeType, instructions: list[dis.Instruction]) -> str:
         name, value = each.opname, each.argval
         if isinstance(value, CodeType):
             del kept[len(kept) - bool(value.co_freevars) :]  # The tuple of its cells.
+        elif name == "STORE_NAME" and value in _OF_A_CLASS:
+            kept.pop()
         elif "_FAST" in name or name in ("LOAD_DEREF", "STORE_DEREF", "DELETE_DEREF"):
             actions = [e for e in name.split("_") if e in ("LOAD", "STORE", "DELETE")]
             for action, variable in zip(actions, _variables_of(each), strict=False):

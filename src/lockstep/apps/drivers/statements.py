@@ -11,6 +11,7 @@ from lockstep.apps.drivers.set_up import short
 
 _FUNCTIONS = ast.FunctionDef | ast.AsyncFunctionDef
 _MAIN_GUARD = "__name__ == '__main__'"
+_TELLING = {"print", "debug", "info", "warning", "warn", "error"}
 _NAMING = ("id", "attr", "name", "asname")
 
 
@@ -28,15 +29,12 @@ def statements_in(file: str, driver: str) -> list[Statement]:
     for node in [*ast.walk(tree)]:
         if isinstance(node, ast.FunctionDef) and node.name == driver:
             node.body = []
-    return [*_flattened(tree.body, [])]
+    return [each for each in _flattened(tree.body, []) if driver not in each.calls]
 
 
 def origins_in(statements: list[Statement]) -> Callable[[str], str]:
     """For a variable, a digest that changes with any edit that may give it another first value."""
-    bodies = defaultdict[str, list[tuple[str, set[str]]]](list)
-    for node in (each.node for each in statements):
-        if _is_definition(node):
-            bodies[node.name].append((ast.dump(node), _names_in(ast.walk(node))))
+    bodies = _bodies_in(statements)
     touched = [each.names | _reached(each.calls, bodies)[1] for each in statements]
 
     @functools.cache
@@ -60,7 +58,23 @@ def origins_in(statements: list[Statement]) -> Callable[[str], str]:
 def calls_among(statements: list[Statement]) -> list[Statement]:
     """Those that are there for what they do to a library, such as setting its seed."""
     calls = (e for e in statements if isinstance(e.node, ast.Expr) and e.calls)
-    return [each for each in calls if each.names.isdisjoint(("print", "lockstep"))]
+    return [each for each in calls if "lockstep" not in each.names and not each.calls & _TELLING]
+
+
+def texts_and_names(
+    calls: list[Statement], statements: list[Statement]
+) -> tuple[list[str], set[str]]:
+    """Also of the own functions that they call."""
+    texts, names = _reached(set[str]().union(*(e.calls for e in calls)), _bodies_in(statements))
+    return [each.text for each in calls] + texts, names.union(*(each.names for each in calls))
+
+
+def _bodies_in(statements: list[Statement]) -> dict[str, list[tuple[str, set[str]]]]:
+    bodies = defaultdict[str, list[tuple[str, set[str]]]](list)
+    for node in (each.node for each in statements):
+        if _is_definition(node):
+            bodies[node.name].append((ast.dump(node), _names_in(ast.walk(node))))
+    return bodies
 
 
 def _reached(

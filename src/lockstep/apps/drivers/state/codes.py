@@ -4,11 +4,25 @@ from collections import defaultdict
 from collections.abc import Iterable
 from types import CodeType, FunctionType
 
-from lockstep.apps.drivers.set_up import exact_digest
-from lockstep.apps.drivers.state.own_code import OwnCode, codes_in
+from lockstep.apps.drivers.set_up import exact_digest, short
+from lockstep.apps.drivers.state.own_code import OwnCode, codes_in, functions_in
 
 Name = tuple[str, int, tuple[str, ...]]
 """The qualified name, which of that name it is, and the digests of them all."""
+
+
+def reach_of(function: FunctionType, own: OwnCode) -> tuple[str, set[str]]:
+    """A digest of it and of the own functions that it may call, and all names in them."""
+    codes, left, modules = set[CodeType](), [function], own.modules().values()
+    while left:
+        new = {*codes_in(left.pop().__code__)} - codes
+        codes |= new
+        named = [e[n] for code in new for n in code.co_names for e in modules if n in e]
+        classes = [each for each in named if issubclass(type(each), type) and own.has(each)]
+        named += [member for each in classes for member in vars(each).values()]
+        left += [e for each in named for e in functions_in(each) if own.has(e)]
+    names = {name for code in codes for name in code.co_names}
+    return short(repr(sorted(map(exact_digest, codes))), 0), names
 
 
 class Codes:

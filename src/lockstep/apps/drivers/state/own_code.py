@@ -12,6 +12,8 @@ from typing import Any
 
 MAIN = ""
 """The name of the module that has the driver's function, whatever it is called."""
+ANY_GLOBAL = {"globals", "eval", "exec"}
+"""Code with these names may read a variable that it does not name."""
 CACHED: Any = type(functools.cache(print))
 _LIBRARIES = ("lockstep", "ase", "lammps", "numba", "numpy")  # Wherever they lie.
 

@@ -2,9 +2,11 @@
 
 import copyreg
 import ctypes
+import gc
 import logging
 import operator
 import os
+import sys
 import weakref
 from collections.abc import Container
 from pathlib import PurePath
@@ -14,7 +16,6 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from lockstep.apps.drivers.set_up import exact_digest
 from lockstep.apps.drivers.state import buffers, caches, libraries, own_code, streams, unpickling
 from lockstep.apps.drivers.state.anchors import (
     LOCKS,
@@ -24,9 +25,11 @@ from lockstep.apps.drivers.state.anchors import (
     cells_of,
     contents_of,
 )
+from lockstep.apps.drivers.state.codes import reach_of
 from lockstep.apps.drivers.state.unpickling import Reduced, Setting
 
 _CONTAINERS = (list, dict, set)
+_VIEWS: tuple[Any, ...] = (type({}.keys()), type({}.values()), type({}.items()))
 _MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
 """Their objects are large to save, and a calculator's forces follow from its input."""
 
@@ -84,6 +87,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _filled(unpickling.cell, (place,), unpickling.fill_cell, contents_of(value))
         if kind is ModuleType and (name := setting.own.module_of(vars(value))) is not None:
             self.modules.add(name)
+        if issubclass(kind, _VIEWS):
+            name = kind.__name__.rpartition("_")[2]
+            return operator.methodcaller(name), (gc.get_referents(value)[0],)
         if kind is weakref.ref:
             return (weakref.ref, (value(),)) if value() is not None else (unpickling.dead, ())
         if streams.is_file(value):
@@ -104,7 +110,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _object(self, value: Any, place: Place | None) -> Any:
         kind: Any = type(value)
-        if isinstance(reduced := unpickling.take_apart(value), str):
+        if isinstance(reduced := unpickling.take_apart(_unshared(value)), str):
             return NotImplemented
         make, arguments, state, items, pairs, setter = (*reduced, *[None] * 4)[:6]
         if kind.__hash__ not in (None, object.__hash__) or issubclass(kind, np.ndarray):
@@ -138,7 +144,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if type(value) is own_code.CACHED and type(inner) is FunctionType:
             given = place, inner, value.cache_parameters()
-            contents = exact_digest(inner.__code__), self._entries_of(value)
+            contents = reach_of(inner, self._setting.own)[0], self._entries_of(value)
             return _filled(unpickling.cached, given, unpickling.fill_cache, contents)
         if place or type(value) is FunctionType:
             return unpickling.wrapper, (place, inner)
@@ -201,6 +207,17 @@ class _Trial(Pickler):
         if (self.minds_models and is_of_a_model(value)) or issubclass(type(value), RUNNING):
             raise TypeError
         return super().reducer_override(value)
+
+
+def _unshared(value: Any) -> Any:
+    """From pandas 3 on, tables share memory only until one is written, which no pickle knows."""
+    pandas = sys.modules.get("pandas")
+    is_table = pandas and issubclass(type(value), (pandas.DataFrame, pandas.Series))
+    return (
+        value.copy()
+        if pandas and is_table and pandas.__version__[:2] not in ("1.", "2.")
+        else value
+    )
 
 
 def is_of_a_model(value: Any) -> bool:

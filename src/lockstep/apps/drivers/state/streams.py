@@ -1,5 +1,6 @@
 """A driver's open files, as part of its variables."""
 
+import contextlib
 import fcntl
 import gc
 import io
@@ -11,6 +12,7 @@ from typing import Any
 import lockstep
 
 _PLAIN = (io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
+_CHUNK = 1 << 20
 _PRINTED = ("__stdin__", "__stdout__", "__stderr__")
 
 
@@ -37,6 +39,7 @@ def describe(stream: Any) -> dict[str, Any]:
         return {"printed": 1, "is_text": is_text}
     if not is_plain(stream):
         raise TypeError(f"it has an open {type(below).__name__} that is no plain file")
+    position = _position_of(stream)
     stream.flush()
     options: dict[str, Any] = {"buffering": 0} if type(stream) is io.FileIO else {}
     if is_text:
@@ -54,7 +57,7 @@ def describe(stream: Any) -> dict[str, Any]:
         "mode": below.mode.replace("b", "") if is_text else below.mode,
         "appends": bool(fcntl.fcntl(below.fileno(), fcntl.F_GETFL) & os.O_APPEND),
         "options": options,
-        "position": stream.tell(),
+        "position": position,
         "length": os.fstat(below.fileno()).st_size,
     }
 
@@ -93,6 +96,19 @@ def closed(live: Any, name: Any) -> Any:
         _raw(live := open(os.devnull)).name = name  # noqa: PTH123, SIM115
     live.close()
     return live
+
+
+def _position_of(stream: Any) -> int:
+    """After `next`, a text does not tell it. So it is read again up to there."""
+    with contextlib.suppress(OSError):
+        return int(stream.tell())
+    rest = sum(map(len, iter(lambda: stream.read(_CHUNK), "")))
+    stream.seek(0)
+    read = sum(map(len, iter(lambda: stream.read(_CHUNK), ""))) - rest
+    stream.seek(0)
+    for done in range(0, read, _CHUNK):
+        stream.read(min(_CHUNK, read - done))
+    return int(stream.tell())
 
 
 def _is_own(live: Any) -> bool:

@@ -14,7 +14,6 @@ from types import CellType, CodeType, FunctionType
 from typing import Any
 
 from lockstep import ProgramError
-from lockstep.apps.drivers.set_up import exact_digest
 from lockstep.apps.drivers.state import buffers, own_code, streams
 from lockstep.apps.drivers.state.anchors import (
     LOCKS,
@@ -26,7 +25,7 @@ from lockstep.apps.drivers.state.anchors import (
     slots_of,
 )
 from lockstep.apps.drivers.state.caches import Entry
-from lockstep.apps.drivers.state.codes import Codes, Name
+from lockstep.apps.drivers.state.codes import Codes, Name, reach_of
 from lockstep.apps.drivers.state.places import Places
 
 Reduced = tuple[Any, ...]
@@ -236,11 +235,11 @@ def cached(place: Place | None, inner: Any, parameters: dict[str, Any]) -> Any:
 
 
 def fill_cache(value: Any, contents: tuple[Any]) -> None:
-    """Its results would undo an edit of the function, or of a variable that it names."""
+    """Its results would undo an edit of the function, or of what it calls or names."""
     [(digest, entries)] = contents
     if entries is not None and type(value) is own_code.CACHED:
-        code = value.__wrapped__.__code__
-        if digest == exact_digest(code) and _present.setting.edited_names.isdisjoint(code.co_names):
+        now, names = reach_of(value.__wrapped__, _present.setting.own)
+        if digest == now and _present.setting.edited_names.isdisjoint(names):
             _present.caches.append((value, entries))
 
 

@@ -28,7 +28,7 @@ from lockstep.apps.drivers.state.unpickling import Gone, Reduced, Setting, Unpic
 
 _LOOKING = {"locals", "vars", "dir", "NameError", "UnboundLocalError"}
 """By these, a function can tell whether a variable has been deleted."""
-_ANY_GLOBAL, _ANY_MEMBER = {"globals", "eval", "exec"}, {"getattr", "vars", "__dict__"}
+_ANY_MEMBER = {"getattr", "vars", "__dict__"}
 _LOCAL, _CELL, _LIBRARY, _ENGINE = "(local)", "(cell)", "(library)", "(engine)"
 _UNSAVED = (
     "the variable `{}` cannot be saved: {}. Let each step make and delete it. If the set-up makes "
@@ -227,7 +227,11 @@ class Variables:
         while True:
             words = {code: _words_in(code) for code in pickler.codes}
             names = set[str]().union(*words.values())
-            whole = {module for code, module in pickler.codes.items() if words[code] & _ANY_GLOBAL}
+            whole = {
+                module
+                for code, module in pickler.codes.items()
+                if words[code] & own_code.ANY_GLOBAL
+            }
             whole |= pickler.modules if names & _ANY_MEMBER else set()
             due = [
                 (module, name)
