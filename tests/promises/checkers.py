@@ -48,7 +48,8 @@ class Snapshot:
     saved_at: float | None = None
     digest: str | None = None
     destroyed: bool = False  # The test left some piece of it without a copy.
-    released: bool = False  # Some piece of it has no copy, also since its result was published.
+    begun_at: float = 0.0  # When its first piece was stored.
+    released_at: float = math.inf  # Since when some piece has no copy, partly by a release.
 
 
 def saved_snapshots(history):
@@ -60,14 +61,15 @@ def _snapshots(history):
     partitions = {each.run: each.partitions for each in of(history, Begun)}
     snapshots, digests = {}, defaultdict(dict)
     holders, doubled, held = defaultdict(dict), defaultdict(set), defaultdict(set)
-    released = defaultdict(set)
+    released, changed_at = defaultdict(set), {}
     for event in of(history, Stored, Destroyed, Released):
         if isinstance(event, Released):
             released[event.piece].add(event.node)
+            changed_at[event.piece] = event.at
             continue
         if isinstance(event, Stored):
             version = (event.run, event.step, event.generation)
-            snapshot = snapshots.setdefault(version, Snapshot(*version))
+            snapshot = snapshots.setdefault(version, Snapshot(*version, begun_at=event.at))
             piece = (event.run, event.step, event.partition, event.generation)
             holders[piece][event.node] = event.machine
             held[event.node].add(piece)
@@ -84,12 +86,15 @@ def _snapshots(history):
             run, step, partition, generation = piece
             held[event.node].remove(piece)
             del holders[piece][event.node]
+            if event.node not in released[piece]:
+                changed_at[piece] = event.at
             if len(set(holders[piece].values())) < 2:
                 doubled[run, step, generation].discard(partition)
             snapshots[run, step, generation].destroyed |= not holders[piece]
-    for (run, step, partition, generation), nodes in released.items():
-        is_gone = nodes and nodes >= holders[run, step, partition, generation].keys()
-        snapshots[run, step, generation].released |= bool(is_gone)
+    for piece, nodes in released.items():
+        if nodes and nodes >= holders[piece].keys():
+            snapshot = snapshots[piece[0], piece[1], piece[3]]
+            snapshot.released_at = min(snapshot.released_at, changed_at[piece])
     return list(snapshots.values())
 
 
@@ -114,13 +119,7 @@ def p1_saved(history):
         if end.complete and end.expected is not None and count != len(expected):
             yield f"{run} has {len(end.lines)} results, not {len(expected)}"
     snapshots = sorted(_snapshots(history), key=lambda each: (each.step, not each.destroyed))
-    # Its result had taken the place of its pieces, and the test destroyed that.
-    spent = [
-        each
-        for each in snapshots
-        if each.released
-        and any(line.snapshot == each.digest for line in gone.get((each.run, each.step), ()))
-    ]
+    spent = [*_spent(snapshots, history)]
     # What follows a destroyed snapshot cannot be published either, until it is simulated again.
     excused_before = Counter()
     for snapshot in snapshots:
@@ -153,6 +152,16 @@ def p1_saved(history):
         final = [lines[run, step]] if (run, step) in lines else gone.get((run, step), ())
         if run in ends and all(each.content != seen.line.content for each in final):
             yield f"{seen.reader} saw a step {step} of {run} that the output lacks"
+
+
+def _spent(snapshots, history):
+    """A result had taken their place, and was destroyed before their step was simulated again."""
+    for lost in of(history, ResultDestroyed):
+        versions = [s for s in snapshots if (s.run, s.step) == (lost.run, lost.line.step)]
+        for each in (each for each in versions if each.digest == lost.line.snapshot):
+            again = (s.begun_at for s in versions if s.generation > each.generation)
+            if max(each.released_at, lost.at) < min(again, default=math.inf):
+                yield each
 
 
 def _destroyed_results(history):

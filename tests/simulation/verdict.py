@@ -143,6 +143,15 @@ def _close(world, run):
         yield f"{run} finished, although its program {program.flaw}"
 
 
+def _has_passed_a_remnant(world, record):
+    """Whether the run went back, redid a lost result, and stands before a further lost one."""
+    audit, step = world.audit, record.published + 1
+    lost = (key for key in audit.lost if (key.run, key.kind) == (record.id, Kind.RESULT))
+    steps = {key.step for key in lost if not audit.holders(key)}
+    noted = {n for each in record.remnants for n in each.hashes}
+    return step <= audit.published[record.id] and steps >= {step - 1, step} and step not in noted
+
+
 def _is_excused(world, record, program):
     # A fault can deal the last of its four deaths to the task that is meant to crash.
     flawed = f"simulation task chunk failed in step {program.flawed_step}, partition 0,"
@@ -152,8 +161,7 @@ def _is_excused(world, record, program):
     ):
         return record.published == program.flawed_step - 1
     if "lost with every copy of its hash" in record.error:
-        lost = (key for key in world.audit.lost if (key.run, key.kind) == (record.id, Kind.RESULT))
-        if record.published + 1 in {key.step for key in lost if not world.audit.holders(key)}:
+        if _has_passed_a_remnant(world, record):
             return True
         return world.audit.ledgers > 0 and len(world.replaced_disks & {*record.archives}) >= 2
     if redone := _DIFFERS.match(record.error):

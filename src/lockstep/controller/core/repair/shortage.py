@@ -44,8 +44,9 @@ def describe(record: RunRecord, membership: Membership, now: float) -> str:
         late and f"results, kept snapshots or the program are missing on {few(late)}"
     ]
     if record.phase is Phase.RUNNING:  # It recovers from any other loss.
+        what = "copies" if record.plan.lost else "snapshots"
         is_waiting = not (record.saving or record.degraded)
-        findings += [is_waiting and (_NO_NEW_STEP if late else "its snapshots are being restored")]
+        findings += [is_waiting and (_NO_NEW_STEP if late else f"its {what} are being restored")]
     else:
         away = [name for name in stores if name not in membership.up]
         behind = [name for name in holders if _lacking(record, membership, name)]
