@@ -62,6 +62,16 @@ def test_a_disk_that_takes_no_write_is_drained_of_its_last_copies(ailment):
         assert short_of_copies(story, without=one) == []
 
 
+def test_copies_that_a_disk_refused_to_delete_go_once_it_lets_them():
+    story, one, _ = finished()
+    with mock.patch.object(archive.Archive, "remove", side_effect=OSError):
+        drain(story, one)
+        story.run_until(lambda: is_drained(story, one), limit_s=60, every_s=0.25)
+        assert any(key.kind is Kind.WRITTEN for key in one.disk.results)
+    story.wait(60)
+    assert not any(key.kind is Kind.WRITTEN for key in one.disk.results)
+
+
 @pytest.mark.parametrize("ailment", ["unreadable", "dead"])
 def test_a_disk_that_cannot_be_read_is_not_drained_of_its_last_copies(ailment):
     story, one, other = finished()

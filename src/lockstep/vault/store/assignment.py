@@ -54,8 +54,12 @@ class Share:
         return homes.due_through(kept, self.kind) >= 0 and self._valid(kept).has_surplus
 
     def overlook(self, kept: RunRecord, keys: list[Key]) -> None:
-        """Both homes have read these, and this disk does not let them be deleted."""
+        """Both homes have read these, and this disk does not let them be deleted yet."""
         self._vouched = _basis(kept, self._doubts, -1), self._overlooked(kept).union(keys)
+
+    def are_vouched(self, kept: RunRecord, keys: list[Key]) -> bool:
+        """Whether these only wait for this disk to delete them."""
+        return self._overlooked(kept).issuperset(keys)
 
     def filled(self, kept: RunRecord) -> int:
         """The last published step up to which no copy is lacking."""
@@ -83,7 +87,7 @@ class Share:
             if any(stretch := self._look(kept, first, last)):
                 yield stretch
                 stretch = self._look(kept, first, last)
-            has_surplus |= bool(stretch.surplus)
+            has_surplus |= not self.are_vouched(kept, stretch.surplus)
             if filled >= first - 1:
                 filled = stretch.lacking[0].step - 1 if stretch.lacking else max(filled, last)
             if clean == first - 1 and not any(stretch):
@@ -102,11 +106,9 @@ class Share:
     def _look(self, kept: RunRecord, first: int, last: int) -> Stretch:
         held = dict.fromkeys(self._listed(first, last))
         counting = (key for key in held if key == kept.key(key.kind, key.step, key.partition))
-        surplus = (key for key in counting if homes.is_surplus(kept, self._node, key))
-        overlooked = self._overlooked(kept)
         return Stretch(
             [key for key in homes.due(kept, self._node, self.kind, first, last) if key not in held],
-            [key for key in surplus if key not in overlooked],
+            [key for key in counting if homes.is_surplus(kept, self._node, key)],
             [key for key in held if kept.is_obsolete(key)],
         )
 

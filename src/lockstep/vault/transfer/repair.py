@@ -248,7 +248,7 @@ def _keeper_sources(record: RunRecord, key: Key) -> list[str]:
 def _let_go(
     run: StoredRun, kept: RunRecord, keys: list[Key], pair: list[Member], links: Links
 ) -> None:
-    for home in pair:
+    for home in [] if run.shares[keys[0].kind].are_vouched(kept, keys) else pair:
         if not (keys := links.ask(home, functools.partial(VaultClient.vouch, keys=keys)) or []):
             return
     run.let_go(keys, kept)
