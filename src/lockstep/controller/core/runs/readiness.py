@@ -46,7 +46,7 @@ class Readiness:
             return ""
         patience_s = _HUNG_S + _HUNG_FACTOR * (self._grew_at - self._began_at)
         is_overdue = 2 * len(ready) >= len(crew) and now - self._grew_at > patience_s
-        if is_overdue and self._planner.fits(record, ready):
+        if is_start and is_overdue and self._planner.fits(record, ready):
             return ""
         return f"loading the program on {few(sorted(set(crew).difference(ready)))}"
 
