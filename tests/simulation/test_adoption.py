@@ -255,10 +255,12 @@ def test_a_paused_run_resumes_after_a_power_cut_without_one_of_its_two_holders()
 
 @pytest.mark.parametrize("later", [1, 2])
 @pytest.mark.parametrize("restart", [False, True])
-def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart):
+@pytest.mark.parametrize("informed", [False, True])
+def test_a_stored_result_stands_in_for_its_lost_snapshot(later, restart, informed):
     story = fast()
-    # Or no later step is saved, from which the run could go on.
-    story.run_until(lambda: all(h.agent.node.runs[RUN].record.published >= 3 for h in story.hosts))
+    if informed:  # Otherwise it depends on timing that a later step is saved, to go on from.
+        nodes = [host.agent.node for host in story.hosts]
+        story.run_until(lambda: all(each.runs[RUN].record.published >= 3 for each in nodes))
     ahead_of_the_ledger(story)
     step = story.record.published + later
     story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, step, 3))

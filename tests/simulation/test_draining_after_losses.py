@@ -140,7 +140,8 @@ def test_a_node_can_be_drained_while_a_recovery_waits_for_a_silent_pair(fails_ov
 
 
 @pytest.mark.parametrize("unheard_s", [0, 2])
-def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(unheard_s):
+@pytest.mark.parametrize("late", [False, True], ids=["undone in the silence", "undone after it"])
+def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(unheard_s, late):
     costs_s = (0.4, 0.1) if unheard_s else (0.1, 0.4)
     story, leaving = cancelled_with_a_silent_pair(Story(6, costs_s, steps=12), unheard_s)
     saved = {each.step for each in saved_snapshots(story.history)}
@@ -153,13 +154,16 @@ def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(u
         needed = key.step in saved and not story.record.is_obsolete(key)
         assert not needed or len(story.audit.holders(key) & others) >= 2
     story.begin(faults.empty_disk, 1, leaving)
+    if not late:
+        ask(story, leaving, draining=False)
     for host in story.hosts:
         if host is not leaving and host.machine not in others:
             host.restart()
     story.owners[RUN].holds = 0
-    assert call(story, client.Drain(leaving.name))
-    story.wait(1)  # The first request, which has no ticket, is repeated until it has a quorum.
-    ask(story, leaving, draining=False)
+    if late:
+        assert call(story, client.Drain(leaving.name))
+        story.wait(1)  # The first request, which has no ticket, is repeated until it has a quorum.
+        ask(story, leaving, draining=False)
     story.finish()
 
 

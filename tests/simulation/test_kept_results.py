@@ -279,10 +279,14 @@ def test_a_power_cut_does_not_stop_a_random_program(seed):
     assert not story.audit.failures[RUN]
 
 
-def test_a_former_holder_that_still_has_the_last_snapshot_fetches_its_result():
-    story = with_keepers_apart(costs_s=(0.1, 3), tasks=1)
-    # One long task stops the simulation. Two on one node could keep the analysis from its core.
-    vars(story.programs[RUN])["cost_s"] = lambda side, step, at: (0.1 if at else 500, 3)[side]
+@pytest.mark.parametrize("long_tasks", ["all", "one"])
+def test_a_former_holder_that_still_has_the_last_snapshot_fetches_its_result(long_tasks):
+    if long_tasks == "all":  # Two of them on one node can keep the analysis from its core.
+        story = with_keepers_apart(costs_s=(costs_s := [0.1, 3]))
+        costs_s[0] = 500
+    else:
+        story = with_keepers_apart(costs_s=(0.1, 3), tasks=1)
+        vars(story.programs[RUN])["cost_s"] = lambda side, step, at: (0.1 if at else 500, 3)[side]
     story.wait(1)
     _, former = story.holders()
     story.begin(faults.lose_power, 20, former)
