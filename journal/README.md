@@ -15,6 +15,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Status that does not lie](status.md)
 - [Steering](steering.md)
 - [Sweeps](sweeps.md)
+- [What a folder lacks](what-a-folder-lacks.md)
 - [Large files stay with their writers](written-files.md)
 
 ## Files of atoms
@@ -25,6 +26,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Gangs
 
+- [A driver's state is one graph](a-drivers-state.md)
 - [Compiling in parallel](compiling-in-parallel.md)
 - [Gangs whose ranks follow the cores](elastic-gangs.md)
 - [What a rank may keep open at the end of a step](files-of-ranks.md)
@@ -42,15 +44,18 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [LAMMPS as a gang](lammps-as-a-gang.md)
 - [Ranks that outlast moves and faults](lasting-ranks.md)
 - [Lending a rank's core](lending-cores.md)
+- [A gang's working folder is part of the step](the-folder-is-part-of-the-step.md)
 - [A gang's working folder on a cluster](working-folders-on-a-cluster.md)
 
 ## LAMMPS scripts
 
 - [Branching and extending](branching.md)
+- [When LAMMPS checks a script's kernels, and what a failed check does](checking-a-scripts-kernels.md)
 - [Correcting a script that has failed](correcting-failed-scripts.md)
 - [Descriptors in an image of LAMMPS](descriptors-in-images.md)
 - [Editing a script between two resumes](editing-scripts.md)
 - [Publishing the step in which a script fails](failed-steps.md)
+- [How a script's rank gets another rank's file](files-of-other-ranks.md)
 - [Our kernels inside LAMMPS's ranks](kernels-in-lammps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
 - [Scripts that call a library](libraries-in-scripts.md)
@@ -114,6 +119,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 - [What second copies cost](bulk-transfers.md)
 - [What a lost node costs](cheaper-recovery.md)
+- [A result is copied first, and made again from what is left](copy-first.md)
+- [A disk's error means unknown](disk-errors.md)
 - [What a drain waits for](draining.md)
 - [Results lie beside their snapshot](keeping-results.md)
 - [Where results and kept snapshots stay](lasting-copies.md)

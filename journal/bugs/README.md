@@ -4,6 +4,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Clients and the output folder
 
+- [A later run made losses of pending snapshots](a-later-run-made-losses-of-pending-snapshots.md)
+- [A power cut emptied `values.csv` for good](a-power-cut-emptied-the-table.md)
+- [A resume claimed snapshots that nobody had kept](a-resume-claimed-snapshots-that-nobody-kept.md)
+- [A resume stopped its run for the upload, and took back the cancels of others](a-resume-stopped-its-run-for-the-upload.md)
 - [`--allow-gaps` did not get past frozen homes](allow-gaps-stuck-behind-frozen-homes.md)
 - [No program ran with NumPy 1.26.0, which was allowed](allowed-numpy-ran-nothing.md)
 - [Another program went on from saved steps that had no result yet](another-program-inherited-saved-steps.md)
@@ -48,6 +52,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`fetch --follow` crashed when its run was resumed](follower-crashed-when-its-run-was-resumed.md)
 - [An iteration ended early without an error](follower-ends-early-after-resume.md)
 - [A follower missed kept snapshots](follower-misses-kept-snapshots.md)
+- [Followers gave up on stored files](followers-gave-up-on-stored-files.md)
 - [Followers gave up without a leader](followers-give-up-without-leader.md)
 - [A process pool kept an output folder locked](forked-pool-keeps-folder-locked.md)
 - [`frames/` could not be a link to another disk](frames-on-another-disk.md)
@@ -87,6 +92,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A refused steering file left its first changes in the run](refused-steering-stayed-in-the-run.md)
 - [A `submit` that was refused for its folder left a run going](refused-submit-leaves-a-run.md)
 - [Repairing a folder wrote steps twice into whole/](repair-doubles-whole-files.md)
+- [Requested snapshots were forgotten past a gap](requested-snapshots-were-forgotten-past-a-gap.md)
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
 - [A resume ignored that an input had been made executable](resume-ignored-chmod-of-an-input.md)
 - [A resumed member got the default parameters](resumed-member-got-default-parameters.md)
@@ -104,6 +110,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The status of a folder did not name its gaps](status-hides-a-folders-gaps.md)
 - [The status missed a costly analysis](status-misses-a-costly-analysis.md)
 - [A program that executes an input while it loads could not be steered](steer-could-not-run-an-executable-input.md)
+- [`steer` refused a function in the file of the force](steer-refused-the-file-of-the-force.md)
 - [`steer` on a copy of a local sweep changed the original](steering-a-copied-sweep-steered-the-original.md)
 - [`submit --from --steering` dropped the checkpoint's coming changes](steering-file-dropped-a-checkpoints-changes.md)
 - [`steer` refused an open range](steering-refused-an-open-range.md)
@@ -113,13 +120,22 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep over variants of a module was taken for an edit](sweep-of-variants-was-taken-for-an-edit.md)
 - [A sweep took further values from a factory with other bound arguments](sweep-took-a-factorys-other-arguments.md)
 - [A parameter named `step` was missing from `sweep.csv`](swept-step-had-no-column.md)
+- [Tables left out values in silence](tables-left-out-values.md)
 - [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
 - [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
 - [A script's run failed in silence](unwatched-run-fails-in-silence.md)
+- [`verify` called an incomplete folder sound](verify-called-an-incomplete-folder-sound.md)
 - [`verify` ignored the snapshot of a stop](verify-ignores-stopped-snapshot.md)
+- [What was made of steps in doubt was called sound](what-was-made-of-steps-in-doubt-was-called-sound.md)
+- [A fetch deleted files of `written/`, or failed there for good](written-was-not-mended.md)
 
 ## Files of atoms
 
+- [A last number that was cut was read in silence](a-cut-last-number-was-read-in-silence.md)
+- [A restart file from `md` lacked a group with a hyphen](a-restart-file-lacked-a-group.md)
+- [An old snapshot was taken to hold no state](an-old-snapshot-was-taken-to-hold-nothing.md)
+- [An upright prism was dumped as a block](an-upright-prism-was-dumped-as-a-block.md)
+- [ASE took a binary dump's image flags for forces](ase-took-image-flags-for-forces.md)
 - [A data file could lose its velocities](data-file-cut-before-velocities.md)
 - [`render` and steering gave a dump's atoms the mass 1](dump-gets-made-up-columns.md)
 - [A dump in `real` units was read as `metal`](dump-units-are-not-compared.md)
@@ -137,6 +153,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Types named A and B were written as elements](names-of-types-are-dumped-as-elements.md)
 - [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
 - [`app = "dump"` refused ordinary dumps](ordinary-dumps-are-refused.md)
+- [The parts of a dump were measured as frames](parts-of-a-dump-were-taken-for-frames.md)
 - [`render` of a dump used another neighbour distance than its run](render-of-a-dump-has-other-distances.md)
 - [A slab's dump with `x y z xu yu` had no `msd`](slab-dump-loses-its-msd.md)
 - [Restart and data files lost their type labels](type-labels-lost.md)
@@ -160,8 +177,17 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`MPI_Win_allocate_shared` failed on a confined cluster](confined-shared-windows.md)
 - [A stop lost what most kinds of C++ streams held](cpp-streams-stayed-in-buffers.md)
 - [Debian's MPICH could not cross hosts, and then hung in `MPI_Finalize`](debians-mpich.md)
+- [A driver's results had wrong energies, times and ids](driver-published-wrong-numbers.md)
+- [A LAMMPS driver's `msd` counted the jump to a new atom](drivers-msd-jumped-to-a-used-id.md)
+- [A resume undid an edit of a driver](edit-of-a-driver-was-undone.md)
+- [After a resume, each node held and read all nodes' files](every-node-had-every-file.md)
+- [Exit handlers that a gang's file registered while it loaded never ran](exit-handlers-of-the-program-never-ran.md)
+- [An extended driver started from the files as the lines after its loop left them](extension-found-what-followed-the-loop.md)
+- [A step was saved although the disk had refused its writes](failed-write-was-saved.md)
 - [Files in a rank's working folder were hidden, and then deleted](files-of-ranks-vanish.md)
+- [A finished run of `md` left its arrays in `/dev/shm`](finished-gang-left-its-arrays-in-memory.md)
 - [The first fix for ranks' files broke four sound programs, and missed five losses](first-fix-of-ranks-files.md)
+- [The first version of the saved folder broke six things that had worked](first-saved-folder-had-gaps.md)
 - [The flush missed a rank's frozen files, and late wrappers](flush-misses-frozen-and-wrapped-files.md)
 - [Later ranks found the folders and links of steps that were not saved](folders-and-links-had-no-step.md)
 - [Fortran's `lockstep_get(name, x)` copied nothing](fortran-get-without-room.md)
@@ -172,12 +198,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
 - [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
+- [A LAMMPS driver resumed its dump in another folder](lammps-driver-resumed-its-dump-in-another-folder.md)
 - [A loan that did not end got a sound node set aside](late-loans-accused-nodes.md)
 - [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
 - [A library's file passed for a flushed one](library-passed-for-a-flushed-file.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
+- [A stop or a power cut spoilt, cut or doubled a local gang's files](local-files-were-the-live-ones.md)
 - [A lost link between ranks failed a run whose nodes share a host](lost-link-failed-a-local-run.md)
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
+- [Five more edits of a driver were undone](more-edits-of-a-driver-were-undone.md)
 - [A gang with `replay=True` repeated saved steps when it moved](move-replays-saved-steps.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
@@ -185,6 +214,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An older result let a gang suspend a healed node's first analysis](older-result-let-a-gang-suspend-a-healed-node.md)
 - [A program with Open MPI failed behind `env` or a script](open-mpi-behind-a-wrapper.md)
 - [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
+- [Later ranks could not append to a tar file, or to HDF5 with `libver="latest"`](open-tar-and-hdf5-could-not-go-on.md)
+- [Ordinary drivers failed](ordinary-drivers-were-refused.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
 - [`MPICH_PORT_RANGE` turned off the test for closed ports, and the gang hung](port-range-hides-a-firewall.md)
@@ -196,7 +227,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Each recovery left a restart file behind](recoveries-leave-restart-files.md)
 - [An input that a rank had renamed took another file's contents](renamed-input-took-other-contents.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
+- [A driver's repeated set-up destroyed saved files](repeated-set-up-destroyed-a-drivers-files.md)
 - [After a cut, a gang's first result waited for a further turn](result-slipped-behind-a-turn-after-a-cut.md)
+- [A rewritten restart file made results depend on where ranks started](results-depended-on-starts.md)
+- [A resume changed a driver's trajectory](resume-changed-a-drivers-trajectory.md)
+- [A driver's resume cut another run's rows from a table](resume-cut-another-runs-rows.md)
 - [A result's `run_ended` skipped what follows the ranks' loop](run-ended-skips-the-ranks-end.md)
 - [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
@@ -217,24 +252,31 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A stop lost the file of a job that a timer was to wake](timer-woke-a-resting-job.md)
 - [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
 - [A resume emptied a rank's open zip archive, or its flushed gzip file](unclosed-archives-lose-saved-steps.md)
+- [A dict's view, a table's column and a file's place changed at a resume](views-and-read-ahead-changed-at-a-resume.md)
 
 ## LAMMPS scripts
 
+- [A restart file of a step within a run went back in time](a-restart-file-went-back-in-time.md)
 - [An array of a petabyte counted as the machine's fault](absurd-allocation-stops-all-replicas.md)
 - [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
 - [An added `compute reaxff/atom` counted no bonds](added-compute-reads-no-bonds.md)
+- [Three allowed versions ran no script](allowed-versions-ran-no-script.md)
 - [An analysed `random()` shifted the script's own random numbers](analysed-variable-draws-random-numbers.md)
 - [An appended file lost its start after `shell cd` or `shell mv`](append-in-another-folder-loses-its-start.md)
 - [An appended file lacked its earlier lines](appended-file-loses-its-start.md)
 - [The files of an appended series of dumps lacked their earlier frames](appended-series-loses-its-starts.md)
+- [Under `mlip` and `nep`, a script's atoms had the stresses of `pace`](atoms-stresses-under-mlip-and-nep.md)
 - [`fix ave/time` with `start` lacked LAMMPS's first line](average-with-start.md)
 - [A spread barostat dilated about another point than LAMMPS's](barostat-keeps-the-old-centre.md)
 - [A bath heated the atoms that its group had only later](bath-on-later-group.md)
 - [Charges that were set between runs were written as zero](charge-set-between-runs.md)
+- [The check of a kernel overwrote the atoms' energies](check-overwrote-atoms-energies.md)
 - [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
 - [A `clear` removed the frames of a dump](clear-removes-a-dumps-frames.md)
 - [A YAML average lacked its closing line, or had it twice](closing-line-after-an-undone-step.md)
 - [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
+- [Files that Colvars reads did not travel, or were not kept](colvars-files-did-not-travel.md)
+- [A walker of Colvars wrote under a rank's scratch path](colvars-wrote-under-a-scratch-path.md)
 - [A compressed dump was now and then deleted](compressed-dump-is-deleted.md)
 - [A compute that was defined between two turns of one run was said not to exist](compute-between-two-turns.md)
 - [The stress of single atoms was computed too late](deferred-stress-after-a-change.md)
@@ -254,6 +296,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`export` crashed where `lj/cut` mixes its coefficients](export-crashes-on-mixed-coefficients.md)
 - [`export` left out what a script did after its last run](export-lacks-the-last-commands.md)
 - [`export` wrote zeros as the coefficients of `lj/long/coul/long`](export-writes-zero-coefficients.md)
+- [An extended script of `md` crashed on a result that it had stored](extension-lacked-a-stored-result.md)
+- [A script went on with the atoms that a wrong kernel had left](failed-check-kept-spoilt-steps.md)
+- [A failed `read_restart` crashed the rehearsal](failed-read-crashed-the-rehearsal.md)
 - [A full folder cut a script's files in silence](failed-writes-cut-files.md)
 - [An unread file named `300` kept a script from resuming](file-named-like-a-number-travels.md)
 - [A script's `defects.dump` failed a run with the view `defects`](file-named-like-a-views-dump.md)
@@ -274,12 +319,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Late stresses forgot a part's weights for bonded pairs](late-stress-forgot-a-parts-weights.md)
 - [A script with a learned potential did not load from its file](learned-script-did-not-load.md)
 - [A run that had been made longer could not be made shorter](lengthened-run-cannot-be-shortened.md)
+- [Lepton's formulas were refused](lepton-was-refused.md)
 - [A linked script read another folder's files](links-make-a-script-read-another-file.md)
 - [A long scan of `run 0` was taken for an endless loop](long-scan-is-taken-for-endless.md)
 - [A run could be made longer under a pair style that ramps](longer-run-under-a-ramping-pair-style.md)
 - [A loop after `shell cd` was refused](loop-after-shell-cd.md)
 - [Draws in the order of the atoms differ after a spread run](loop-local-after-a-run.md)
 - [A frame that `maxfiles` removed uncovered an earlier run's file](maxfiles-uncovers-an-old-file.md)
+- [MEAM's kernel differed from LAMMPS under a thin skin](meam-under-a-thin-skin.md)
 - [MEAM's kernel differed from LAMMPS with excluded pairs](meam-with-excluded-pairs.md)
 - [A `minimize` was never cut into steps](minimize-is-never-saved.md)
 - [`reset_timestep` under `fix move` could get past the trial](move-and-reset-timestep.md)
@@ -291,10 +338,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
 - [A script's neighbour distance was that of its unrelaxed atoms](neighbour-distance-of-unrelaxed-atoms.md)
 - [A NetCDF dump failed its script on several ranks](netcdf-and-restart-files.md)
+- [A NetCDF file of `write_dump` could not be appended to in a later step](netcdf-of-write-dump-could-not-grow.md)
 - [A file whose name had a number in `%E` did not travel](number-with-a-capital-e.md)
 - [With Open MPI, each start of LAMMPS left a file in shared memory](open-mpi-leaves-segments.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
+- [`pair_write` after a run had old densities](pair-write-had-old-densities.md)
+- [A part that two ranks wrote in turn had the older contents](part-that-ranks-wrote-in-turn.md)
 - [A script could not read back files that it wrote with `fileper`](parts-of-other-ranks-cannot-be-read.md)
+- [PLUMED lost its hills on all ranks but the first](plumed-lost-hills-on-other-ranks.md)
 - [PLUMED's files came out once for each rank](plumed-on-every-rank.md)
 - [PPPM crashed with conda-forge's LAMMPS](pppm-crashes-with-fftw-threads.md)
 - [What a script printed after `log none` was lost](printed-results-vanish-without-a-log.md)
@@ -338,6 +389,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A spread script's `v_name` was NaN in some of its runs](spread-value-is-nan-in-a-later-run.md)
 - [A script's start could hang for good](stale-mpi-segment-hangs-a-start.md)
 - [Between runs, a spread script printed the temperature from before `velocity`](stale-temperature-after-a-frame.md)
+- [A stop by `steps` decided which turns of a loop got kernels](steps-decided-a-loops-kernels.md)
 - [`steps` did not stop a script with a long `minimize`](steps-ignored-with-long-minimize.md)
 - [Styles without energies of single atoms were refused](styles-without-atom-energies.md)
 - [Two more kinds of substitution hid that a script's length depends on a result](substituted-style-hides-a-result.md)
@@ -346,6 +398,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep over a word that is no variable succeeded](sweep-of-a-keyword.md)
 - [A published text was taken for a file](text-taken-for-a-file.md)
 - [A thermostat's energy was printed as 0](thermostat-energy-printed-as-zero.md)
+- [A stop reset a library's thread-local variables](thread-locals-were-not-in-the-image.md)
 - [A dump's threshold did not count among what its last frame had computed](thresh-frame-then-velocity.md)
 - [A dump whose `thresh` used a kept result stopped the run](thresh-on-kept-result-stops.md)
 - [A dump's `thresh` was never tried](threshold-was-never-tried.md)
@@ -362,10 +415,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A branch restarted `msd` in silence](upgrade-branch-restarts-msd.md)
 - [A `#` in a variable's value cut its command](values-are-parsed-twice.md)
 - [A dump with full precision failed its run in the last step](wide-dump-lacks-steps.md)
+- [`zbl` got no kernel if its last line had two elements](zbl-of-two-elements-got-no-kernel.md)
 
 ## Molecular dynamics
 
 - [A long stretch makes the pressure tensor NaN](a-long-stretch-spoiled-the-virial.md)
+- [ACE's plain embedding had another formula near a density of zero](ace-near-zero-density.md)
+- [An ACE potential with a sharp inner cutoff was refused](ace-with-a-sharp-inner-cutoff.md)
 - [An added stage could give another run](added-stage-differs-from-the-start.md)
 - [With an `s` or `m` face, a barostat followed `timesteps_per_step`](barostat-ignores-moving-faces.md)
 - [`md` stopped if one side shrank to a seventh within a step](box-shrinks-within-a-step.md)
@@ -389,10 +445,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
 - [The bundled Stillinger-Weber read past its table](md-bundled-potential-read-past-its-table.md)
 - [Small runs of `md` crashed under `ulimit`](md-fails-under-ulimit.md)
+- [`md` lost its `msd` origins with a file in /dev/shm](md-lost-its-origins-with-a-file.md)
 - [Listing all neighbours wrote past an array](md-neighbour-ranges-overrun.md)
 - [An overlap in a wall switched off all other forces](md-overlap-in-a-wall.md)
 - [Nodes took LAMMPS's potential file in place of the lab's](md-submit-ignores-lab-potentials.md)
 - [The minimizer swung between two states](minimizer-cycles-for-ever.md)
+- [An MTP with an added species gave each species another's energy](mtp-with-an-added-species.md)
+- [A NEP of GPUMD 5.3 was computed with another invariant](nep-of-gpumd-5-3.md)
 - [A group of one atom was given a temperature](one-atom-gets-a-temperature.md)
 - [`md` refused the files that OVITO writes by default](ovitos-files-are-refused.md)
 - [With `adaptive_dt`, the digits of a symmetric system followed the cores](pacer-follows-the-cores.md)
@@ -513,15 +572,20 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
+- [The automatic checkpoints deleted a user's own](automatic-checkpoints-deleted-a-users-own.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
 - [A check that made way for a result counted as done](check-that-made-way-counted-as-done.md)
 - [A checkpoint dropped the steps in doubt](checkpoint-dropped-the-steps-in-doubt.md)
 - [`checkpoint` of a run with two histories hung](checkpoint-of-two-histories-hung.md)
 - [The status was clean while both copies shared a rack](clean-status-with-copies-in-one-rack.md)
+- [The commit of a step counted reports, and did not name them](commit-counted-reports.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
+- [A damaged database ended a run's check at rest](damaged-database-ended-the-check-at-rest.md)
+- [The dead disk of an idle node was never noticed](dead-disk-of-an-idle-node.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
+- [A disk that could not answer said that it had no copy](disk-error-counted-as-no-copy.md)
 - [A disk that filled while a program loaded failed the run](disk-fills-during-a-load.md)
 - [The steps in doubt could begin after the first spoilt one](doubts-began-too-late.md)
 - [A drain ended before a stopped run's program was copied](drain-loses-a-stopped-runs-program.md)
@@ -533,9 +597,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run waited for a node that had been called drained](drained-node-is-awaited.md)
 - [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
 - [Failed automatic checkpoints filled the shared folder](failed-checkpoints-pile-up.md)
+- [A first cut set a node aside for nine minutes](first-cut-doubled-a-slow-links-term.md)
 - [A run that stopped in its first step could be refused for its own copies](first-step-refused-for-its-own-disk.md)
 - [Blocks that arrived under a `ulimit` failed a run that fits](full-arena-skips-recovery.md)
 - [A run with `--nodes-max` gave a healed node no task during its probation](full-crew-kept-a-healed-node-out.md)
+- [A finished run kept one copy if the node chosen for the new ones was full](full-heir-left-one-copy.md)
 - [One full disk made every submit fail](full-keeper-refused-every-submit.md)
 - [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
 - [A node whose loss cost no recovery dropped its program when it healed](healed-guest-loaded-again.md)
@@ -546,6 +612,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
 - [A healed node's wait left no time for a gang's launch and replay](healed-node-waited-for-a-launch-or-replay.md)
 - [A healed node that a gang shares with another run got no rank](healed-shared-node-gets-no-rank.md)
+- [One node that hung while loading held a start for ever](hung-load-held-a-start-for-ever.md)
 - [A wide task that hangs once holds its run up for good](hung-wide-task-holds-a-run.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
 - [Kills on the only machine with cores failed the run](kills-on-the-only-machine-failed-a-run.md)
@@ -558,6 +625,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
 - [No cluster took a checkpoint with very many blocks](long-manifest-refuses-a-checkpoint.md)
 - [With long tasks in both programs, a heal's first result can be late](long-simulation-and-analysis-miss-a-heal.md)
+- [A lost answer in a vote acquitted a node with wrong numbers](lost-answer-acquitted-a-wrong-node.md)
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
 - [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
 - [When more nodes returned than a gang has ranks, some never simulated](more-nodes-returned-than-ranks.md)
@@ -566,6 +634,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One silent connection made a healthy node unreachable](one-dead-connection-cost-a-recovery.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
 - [A node that had been outvoted 13 times was let go](outvoted-node-was-let-go.md)
+- [An output that had been outvoted was saved](outvoted-output-was-saved.md)
 - [Sound machines were put in doubt for what a pickle shows of its process](pickles-showed-their-process.md)
 - [A probation of 12 s and a step of 15 s left a gang no slack](probation-left-a-gang-no-slack.md)
 - [A fault that came and went was dated by the last probe that it passed](probe-dated-a-fault-too-late.md)
@@ -575,14 +644,18 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Ranks left a wrong node before any probe had tried it](ranks-left-a-node-unprobed.md)
 - [A wrong rare task cost a run its oldest checkpoint](rare-task-cost-the-oldest-checkpoint.md)
 - [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
+- [A passing read error hid a disk's seals](read-error-hid-the-seals.md)
 - [A recovery gave partitions to a node that was still loading](recovery-waited-for-a-loading-node.md)
 - [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
+- [A repair spun on a disk that could not keep the run's record](repair-spun-on-a-disk-without-the-record.md)
 - [With one of three machines dead and another restarted, a run may wait](restart-beside-a-death-needs-a-witness.md)
 - [A node that restarted during a cut got no real task for up to 70 s](restarted-node-missed-the-heal.md)
 - [A disk's rest kept a healed node from working within 30 s](resting-disk-delays-a-heal.md)
 - [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
 - [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
+- [Results were lost although a returning disk had every piece of their steps](result-lost-beside-its-snapshot.md)
 - [A saved step's result was lost with both keepers](result-lost-with-both-keepers.md)
+- [After a power cut, a result was published with one copy](result-published-with-one-copy.md)
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
 - [A resume after any failure let a seen result be replaced](resume-gave-up-a-pledged-result.md)
 - [A load that was to be tried again on the same node hung the run](retried-load-hung-the-run.md)
@@ -591,19 +664,24 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One bad bit in an archive's index lost all its results](rotten-index-hides-good-rows.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
 - [A run that had filled the disk waited for ever](run-that-filled-its-disks-waited.md)
+- [A run waited for room that it had](run-waited-for-room-that-it-had.md)
 - [Tasks that were kept for a sample never reached a healed node](sampled-tasks-never-reached-a-healed-node.md)
 - [A second change of leader forgot results that only a silent machine had heard of](second-failover-denies-results.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
+- [A short run of long tasks was never compared](short-run-of-long-tasks-was-never-compared.md)
 - [A node with a slow link holds its runs up](slow-link-holds-runs-up.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
+- [Sound nodes were set aside for their links](sound-links-were-called-slow.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
 - [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
+- [A leader's own stall counted as a cut of all nodes](stalled-leader-counted-as-a-cut.md)
 - [Under `static:K`, the first result after a heal took up to 41 s](static-policy-delayed-a-heal.md)
 - [The status called a sound result lost](status-calls-a-sound-result-lost.md)
 - [The status of a run that had lost a piece named no checkpoint](status-names-no-checkpoint.md)
 - [A steer leaked memory](steer-leaked-notes.md)
 - [`steer` loaded another user's program without `--trust`](steer-loaded-anothers-program.md)
+- [A run saved new steps while a dead node's files had one copy](steps-saved-while-files-had-one-copy.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
 - [One swallowed handshake between two vaults holds a run up for good](swallowed-handshake-holds-a-run.md)
 - [A task that met a full disk failed its run](task-on-a-full-disk-failed-the-run.md)
@@ -620,6 +698,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [A run that waited for silent machines kept its cores idle](a-waiting-run-kept-its-cores.md)
 - [A node that was once slow crashed the leader under another policy](benched-node-crashed-the-leader.md)
+- [A cap stopped, failed or kept waiting a run that fitted it](caps-stopped-runs-that-fit.md)
 - [Confinement refused shared values, `tmpfile` and the compiled adapter](confinement-refuses-ordinary-calls.md)
 - [Cores swung between runs whose costs were constant](cores-swing-between-runs.md)
 - [Endless tasks kept all of a node's cores but one](endless-tasks-keep-all-cores-but-one.md)
@@ -653,6 +732,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Slurm jobs
 
+- [A job's checkpoints passed over a missing file](a-jobs-checkpoints-passed-over-a-missing-file.md)
 - [A copy of a job's folders took the hosts' copies from its renamed original](copied-job-shares-the-hosts-copies.md)
 - [`stop --slurm --erase` after a plain stop erased nothing, with exit status 0](erase-after-a-stop-in-slurm.md)
 - [A takeover that failed forgot the hosts to which it had moved the run](failed-takeover-forgets-hosts.md)
@@ -790,6 +870,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Tests of ledgers, slow links and late hosts failed on a slow machine](tests-judge-a-slow-machine.md)
 - [The tests of the status's verdicts judged the machine's speed](tests-judged-speed.md)
 - [Two tests could be given the same ports](tests-share-ports.md)
+- [Two more seeds failed by faults of their checks](two-more-seeds-failed-by-their-checks.md)
 - [Two seeds failed by faults of their checks](two-seeds-failed-by-their-checks.md)
 - [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
 
@@ -803,6 +884,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A folder that begins late had coarse plots](late-folder-coarse-plots.md)
 - [The pace after a resume was far off](pace-after-resume.md)
 - [A slow node stayed named after it was gone](stale-node-banner.md)
+- [The dashboard showed values without their steps, and other faults](the-dashboard-mislabelled-values.md)
 - [The dashboard drew a curve over another measurement](wrong-x-axis.md)
 
 ## The ledger and users' orders
@@ -813,6 +895,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Lockstep dropped the history of other programs' keys in an existing etcd](compaction-dropped-others-history.md)
 - [The controller grew with each deleted run](controller-keeps-deleted-runs.md)
 - [Clocks choose between a drain and its undoing](dates-ranked-two-drains.md)
+- [A drain ended while the quorum or a run still needed the node](drain-ended-while-the-node-was-needed.md)
 - [The drain of a node with a full disk never ended](drain-of-a-full-disk-never-ended.md)
 - [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
 - [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
@@ -825,6 +908,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Ctrl-C on `checkpoint` left a cancelled run running](interrupted-checkpoint-restarted-a-cancelled-run.md)
 - [The order of a killed command arrived after a later one](killed-cancel-undid-a-resume.md)
 - [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
+- [A lost ledger lifted all caps, and a rotten figure of usage emptied the ledger](lost-ledger-lifted-all-caps.md)
 - [A drain after a restore lost to an older order](older-drain-order-wins.md)
 - [An older `steer` overrode a newer one](older-steer-overrode-a-newer-one.md)
 - [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
@@ -852,6 +936,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [After a restore, a later steer hid a confirmed one](steer-hidden-by-a-later-one.md)
 - [A steered run failed when given-up machines returned, and asked for nodes that were up](steered-run-failed-when-machines-returned.md)
 - [The ledger's own recovery took longer than a heal may](stranded-ledger-outlasted-a-heal.md)
+- [A third host erased all usage](third-host-erased-all-usage.md)
 - [A run waits for a dead machine, although its third machine has just returned](third-machine-returns-too-late-to-vote.md)
 - [After any give-up, an unconfirmed stop can halt a run that was resumed since](unconfirmed-stop-halts-a-resumed-run.md)
 - [Results that left no trace were replaced in silence](untraced-results-replaced.md)
@@ -861,7 +946,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## The toolkit and the analysis
 
+- [A run's dumps were analysed with a guessed time, or refused](a-runs-dumps-were-analysed-with-guessed-times.md)
 - [Added vacuum gave phantom vacancies](added-vacuum-gives-phantom-vacancies.md)
+- [`analyse` left out pending and lost snapshots in silence](analyse-left-out-pending-snapshots.md)
+- [`analyse` obeyed a function's requests](analyse-obeyed-a-functions-requests.md)
 - [Atoms that skipped `save_atoms` were measured wrongly](atoms-that-skip-save-atoms.md)
 - [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
 - [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
