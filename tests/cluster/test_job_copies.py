@@ -432,6 +432,10 @@ def test_a_takeover_waits_for_a_host_of_its_job_that_is_silent_for_a_while(site)
 def test_a_job_does_not_call_a_folder_with_missing_steps_complete(site):
     batch = Batch(site)
     assert run_chain(batch).returncode == 0
+    lines = (results := batch.out / "results.jsonl").read_bytes().splitlines(keepends=True)
+    results.write_bytes(b"".join(lines[:3] + lines[5:]))
+    again = run_chain(batch)
+    assert again.returncode == 1 and "steps 3 to 4 are missing" in again.stderr
     (batch.out / "gaps.json").write_text('[{"first": 3, "last": 4, "reason": "they are gone"}]')
     again = run_chain(batch)
     assert again.returncode == 1 and "they are gone" in again.stderr

@@ -12,7 +12,8 @@ from lockstep import LockstepError, connect
 from lockstep.cluster.slurm import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.linux.cpus import usable_cpus
-from lockstep.output import folder
+from lockstep.output import folder, pending
+from lockstep.output.output import Output
 from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in
@@ -148,6 +149,7 @@ def test_hosts_that_are_silent_for_a_while_are_not_taken_to_lack_what_they_have(
     program.write_text(program.read_text().replace("keep_last=True", "keep_every=50_000"))
     with job(site, *(words := command(batch, program))) as process:
         eventually(lambda: batch.lines() or process.poll() is not None, 240)
+        eventually(lambda: not pending.steps(batch.out), 240)  # A snapshot follows its line.
     before, snapshot = batch.lines(), batch.out / "snapshots/step-000000.snapshot"
     snapshot.rename(snapshot.with_suffix(".lost")).write_text("it has yet to come")
     first = folder.read_provenance(batch.out).run
@@ -160,6 +162,8 @@ def test_hosts_that_are_silent_for_a_while_are_not_taken_to_lack_what_they_have(
 def test_lost_results_send_a_job_back_only_if_that_makes_them_again(
     tmp_path, checkpointed, goes_on
 ):
+    with Output(tmp_path) as output:
+        output.claim(folder.Provenance(run="r", name="r", partitions=1, steps=12, identity={}))
     (tmp_path / folder.RESULTS).write_text("".join(f'{{"step":{n}}}\n' for n in (0, 1, 2, 5, 6)))
     (tmp_path / folder.GAPS).write_text('[{"first": 3, "last": 4, "reason": "they are gone"}]')
     record = SimpleNamespace(published=6, phase=Phase.PAUSED)
