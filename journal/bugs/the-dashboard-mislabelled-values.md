@@ -6,7 +6,7 @@
 
 **Cause.** The page dropped the other run's steps, and the server cut the whole past at any change of views. The leader counts no core-seconds through a failover or a recovery, and the nodes do.
 
-**Fix.** Each curve has its step, and only the values of a view that may be gone are dropped. The efficiency, and a cluster's `cores` in `summary.json`, go by the larger count. Two spikes within one stretch of a thinned plot still show as one, which the manual now says.
+**Fix.** Each curve has its step, and only the values of a view that may be gone are dropped. The efficiency, and a cluster's `cores` in `summary.json`, go by the larger count. Two spikes within one stretch of a thinned plot still show as one. That stays open, since a plot of bounded size cannot hold every spike: `tests/dashboard/test_history.py` has its test, which is expected to fail.
 
 **Cost.** None.
 

@@ -30,6 +30,16 @@ def test_nothing_is_missed_and_the_plots_stay_small(first, steps):
     assert [history.earlier(step) for step in (first, 358, 359)] == [[], [349], []]
 
 
+@pytest.mark.xfail(strict=True, reason="a stretch keeps only its highest and its lowest value")
+@pytest.mark.parametrize("steps", [450, 30_000])
+def test_two_spikes_that_are_close_are_both_drawn(steps):
+    history, spikes = History(0), {200: 50, 202: 40}
+    for step in range(steps):
+        history.add(step, {"energy": spikes.get(step, 0)})
+    [energy] = history.plots()
+    assert {*spikes.items(), (201, 0)} <= {*zip(energy.xs, energy.ys, strict=True)}
+
+
 @pytest.mark.parametrize("steps", [1000, 4096, 100_000])
 def test_the_first_steps_read_are_spread_over_the_run_and_over_a_period(steps):
     order = History(0).lacking(steps - 1)

@@ -138,7 +138,8 @@ export class Viewer {
       .filter(([, value]) => !isNumber(value) && !isCurve(value) && !isFrame(value))
       .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value, (_, each) => (isNotFinite(each) ? number(each) : each))]);
     const cut = (text) => (text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text);
-    const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text)), html("dd", { class: "age" }, this.age(name)));
+    const label = (age) => age && html("dd", { class: "age" }, age);
+    const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text)), label(this.age(name)));
     const more = texts.length > TEXTS_MAX ? `and ${number(texts.length - TEXTS_MAX)} more` : "";
     show($("values"), ...texts.slice(0, TEXTS_MAX).map(row), more);
   }
