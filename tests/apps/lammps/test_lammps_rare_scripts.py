@@ -21,9 +21,12 @@ def known(reason):
 
 
 @known("the densities are of the positions after the fix has moved the atoms")
-def test_a_table_after_a_changing_box(write):
-    lines = "fix 1 all nve; fix 2 all deform 1 x erate 5 y erate 5; run 12"
-    path = write("eam", f"{lines}; pair_write 1 1 9 r 2 5 table.txt x")
+def test_a_table_after_a_changing_box(tmp_path):
+    script = "units metal; lattice fcc 3.62; region b block 0 4 0 4 0 3; create_box 1 b; "
+    script += "create_atoms 1 box; mass 1 63.5; velocity all create 900 1 loop geom; "
+    script += "pair_style eam; pair_coeff * * Cu_u3.eam; fix 1 all nve; "
+    script += "fix 2 all deform 1 x erate 5 y erate 5; run 12; pair_write 1 1 9 r 2 5 table.txt x; "
+    (path := tmp_path / "in.test").write_text(script.replace("; ", "\n"))
     outcomes = differential.unbroken(path), differential.joined(vectorised.inline(path))
     theirs, ours = (np.loadtxt(each.files["table.txt"].splitlines()[-9:]) for each in outcomes)
     assert np.allclose(theirs, ours, 0, 1e-8)
