@@ -23,7 +23,9 @@ def adopt(path, **fields):
     record = RunRecord(id=run, user="ann", submitted_at=0, spec=spec, phase=Phase.FAILED)
     with Output(path) as output:
         status = RunStatus(structs.replace(record, **fields), 0, 0, (0, 0), "", [])
-        claiming.adopt(Mock(ask=lambda request: status), output, status)
+        leader = Mock(ask=lambda request: status)
+        leader.access.credential.path = path / "access.pem"
+        claiming.adopt(leader, output, status)
         return output.next_step
 
 
