@@ -58,7 +58,7 @@ def test_a_cap_holds_and_the_others_get_the_rest():
     published, returns_at = world.audit.published["a"], world.clock.now + 60
     handover = set()  # The steps in which it moves back, and so has both nodes.
     while world.audit.published["a"] <= published + 5 or cores_of(world, "a") != 2:
-        assert world.clock.now < returns_at + 120
+        assert world.clock.now < returns_at + 60
         world.clock.run_for(0.1)
         plan = world.audit.records["a"].plan
         assert sum(world.host(name).cores for name in plan.crew) <= 2
@@ -66,6 +66,7 @@ def test_a_cap_holds_and_the_others_get_the_rest():
             handover.add(world.audit.published["a"])
             assert world.clock.now > returns_at and plan.crew == (node,) and len(plan.owners) == 2
     assert len(handover) <= 6
+    world.run_until(lambda: world.audit.records["a"].plan.owners == {node})
 
     ask(world, client.Cap(user, 0))
     world.run_until(lambda: cores_of(world, "a") > 3)

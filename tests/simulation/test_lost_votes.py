@@ -118,6 +118,7 @@ def test_a_recovery_brings_no_outvoted_output_back():
     story.network.kernel.spawn(faults.kill_node(story, FOR_EVER_S, story.hosts[3]))
     story.reach(3)
     assert story.is_right() and story.record.totals.recoveries == 1
+    assert not story.record.steps_in_doubt
 
 
 def test_a_task_whose_first_call_always_differs_is_soon_left_alone(monkeypatch):

@@ -45,3 +45,13 @@ def test_a_leader_that_was_held_up_takes_that_for_no_node_s_cut():
     story.begin(faults.pause_leader, 0.8)
     story.wait(3)
     assert story.leader.core.leader.membership is membership and membership.lapses == before
+
+
+def test_a_drain_that_waits_for_memory_puts_no_work_back_on_a_drained_node(monkeypatch):
+    monkeypatch.setattr(agent, "_MEMORY_BYTES", 4_000_000 * SNAPSHOTS_IN_MEMORY)
+    story = Story(4, (0.2, 0.1), "auto", partitions=6, steps=999, piece_bytes=1_000_000).reach(3)
+    ask(story, gone := story.hosts[3])
+    story.run_until(lambda: status_of(story, gone).state == "drained", limit_s=60)
+    ask(story, story.hosts[2])
+    story.reach(story.record.published + 15)
+    assert [status_of(story, host).state for host in story.hosts[2:]] == ["draining", "drained"]

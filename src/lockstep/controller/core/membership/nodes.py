@@ -91,7 +91,7 @@ class Membership:
         self.without_room: set[str] = set()  # Their last reports name runs whose copies wait.
         self._racks: tuple[object, Racks] | None = None
         self._expected = 0  # The most nodes that any record names.
-        self._required = (0, 0)  # The nodes and the memory that some run cannot do without.
+        self._required = (0, 0, frozenset[str]())  # See `require`.
         self._health_changes = 0
         self._present_at = present_at
         self._names: dict[LinkId, str] = {}
@@ -193,10 +193,14 @@ class Membership:
             if run and self.health.cases[name, run].left_s and not before:
                 self._context.out.append(Note(f"{name} is set aside for run {run}: {symptom.why}"))
 
-    def require(self, nodes: int, memory_bytes: int) -> None:
-        """No node stays aside that a run needs to have so many, with so much memory."""
-        self._stale |= bool(self.aside or self.draining) and self._required != (nodes, memory_bytes)
-        self._required = nodes, memory_bytes
+    def require(self, nodes: int, memory_bytes: int, working: frozenset[str]) -> None:
+        """No node stays aside that a run needs to have so many, with so much memory.
+
+        Nor does a draining one leave that is still `working`. One that has left may be off soon.
+        """
+        required = nodes, memory_bytes, working & self.draining
+        self._stale |= bool(self.aside or self.draining) and self._required != required
+        self._required = required
 
     def tell(self, name: str, message: ToNode) -> None:
         """A node that is refused still serves its copies, so it must know whom to turn away."""
@@ -418,7 +422,7 @@ class Membership:
             *rest
         }
         lacking = self._required[1] - sum(n.hello.memory_bytes for n in rest.values() if n.cores)
-        drained = (n for n in self.draining if n in self.up and self.up[n].cores and rest)
+        drained = (n for n in self.draining & self._required[2] if n in self.up and rest)
         self.indispensable = frozenset(drained if lacking > 0 else ())
         self.unwilling = (self.draining - self.indispensable) | self.leaving
         for case in (each for each in self.health.on_probation() if each.node in self.up):

@@ -230,7 +230,9 @@ class RunRegistry:
                 needs.append((0, nbytes))
             elif nodes_min <= len(there) and nbytes <= room:
                 needs.append((nodes_min, nbytes))
-        membership.require(max(each[0] for each in needs), max(each[1] for each in needs))
+        active = (run.record for run in self.open.values() if run.record.phase.active)
+        working = frozenset[str]().union(*(record.plan.crew for record in active))
+        membership.require(max(e[0] for e in needs), max(e[1] for e in needs), working)
 
     def _too_large_for_now(self) -> dict[str, str]:
         """Why each queued run waits that does not fit on the nodes here, while others may come."""
