@@ -6,4 +6,5 @@
 - **Fix.** [Only bundled tasks are suspended](../suspending-tasks.md#only-bundled-tasks-are-suspended). A user's keeps its core, or is ended and repeated, also after a freeze for another run. Tools inherit that variable only if the user has set it.
 - **The first fix had three faults,** which an independent test of tasks found. It removed the user's own variable too. A frozen task whose watchdog killed it was never spared. And an ended task left its answer in the pipe of a helper that the load had started, so such a program is now loaded by each worker.
 - **Cost.** A user's own analysis no longer runs in the ranks' waits, and a frozen task loses its work.
+- **Left.** A server that has only said over a pipe that it is ready counts as such a helper, and fails if its address is fixed. To spare every pipe that is only read would let ranks share one stream again, silently.
 - **Test.** `tests/worker/test_suspended_tasks.py`, `test_process_trees.py`, `tests/gang/test_lending.py` and `tests/sharing/test_turns.py`.

@@ -67,3 +67,21 @@ def test_only_an_unseeded_generator_of_the_file_is_each_rank_s_own(drawn, make):
 
 def test_without_a_seed_each_rank_draws_its_own(drawn):
     assert len({*np.ravel(drawn())}) == 4
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        "(lambda parent: lambda: parent.spawn(1)[0].random())(np.random.default_rng({}))",
+        "type('Own', (random.Random,), dict())({}).random",
+        pytest.param(
+            "np.random.RandomState({}).random",
+            marks=pytest.mark.xfail(strict=True, reason="its draws look like a state that was set"),
+        ),
+    ],
+    ids=["spawned", "subclass", "RandomState"],
+)
+@pytest.mark.parametrize("drawn", ["inline"], indirect=True)
+def test_other_unseeded_generators_that_the_file_has_used_are_each_rank_s_own(drawn, make):
+    own, seeded = zip(*drawn(f"first, second = {make.format('')}, {make.format(1)}"), strict=True)
+    assert len({*own}) == 2 and len({*seeded}) == 1

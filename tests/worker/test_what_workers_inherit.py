@@ -108,3 +108,37 @@ def total():
 def work():
     return total()
 """) == {18}
+
+
+def test_a_large_parameter_does_not_keep_a_task_from_starting_a_tool(tmp_path):
+    code = """
+import subprocess
+TABLE = lockstep.parameter("table", "")
+
+def work():
+    return int(subprocess.check_output(["echo", str(len(TABLE))]))
+"""
+    (path := tmp_path / "sim.py").write_text(TASKS.format(code=code))
+    members = [{"table": "x" * 200_000}]
+    (member,) = lockstep.sweep(path, members, out=tmp_path / "out", virtual_cores=True)
+    assert not member.error
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.RunFailed, reason="each worker starts it again")
+@pytest.mark.parametrize("answers", ["tasks"], indirect=True)
+def test_workers_share_a_server_that_has_only_said_over_a_pipe_that_it_is_ready(answers):
+    assert answers("""
+import socket, subprocess, sys
+TOOL = '''import socket
+server = socket.create_server("address", family=socket.AF_UNIX)
+print("ready", flush=True)
+while True: server.accept()[0].sendall(b"7")'''
+if "lockstep.worker" in sys.orig_argv:
+    SERVER = subprocess.Popen([sys.executable, "-c", TOOL], stdout=-1)
+    assert SERVER.stdout.readline()
+
+def work():
+    with socket.socket(socket.AF_UNIX) as link:
+        link.connect("address")
+        return int(link.recv(1))
+""") == {7}

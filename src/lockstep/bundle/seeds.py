@@ -37,7 +37,8 @@ def noting() -> Iterator[None]:
         frame = sys._getframe(1)
         if frame.f_code.co_name in ("seed", "setstate") and isinstance(generator, random.Random):
             has_seeded |= generator is vars(random)["_inst"]
-            if type(generator) is random.Random:
+            own: Any = type(generator)
+            if own.seed is kind.seed and own.__hash__ is kind.__hash__:  # Subclasses too.
                 is_fresh = frame.f_locals.get("a", ...) is None
                 (_unseeded.add if is_fresh else _unseeded.discard)(generator)
         object.__setattr__(generator, name, value)
@@ -92,10 +93,12 @@ def renew() -> None:
     for generator in _unseeded:
         generator.seed()
     entropies = defaultdict[int, Any](lambda: np.random.SeedSequence().entropy)
-    for bits in _unseeded_bits:  # Those with one seed get one again.
-        old = bits.seed_seq
-        new = np.random.SeedSequence(entropies[old.entropy], spawn_key=old.spawn_key)
-        bits.state = type(bits)(new).state
+    # Those with one seed get one again. `spawn` draws on `seed_seq`, which cannot be replaced.
+    for bits, old in [(bits, bits.seed_seq.state) for bits in _unseeded_bits]:
+        np.random.SeedSequence.__init__(
+            bits.seed_seq, **old | {"entropy": entropies[old["entropy"]]}
+        )
+        bits.state = type(bits)(bits.seed_seq).state
 
 
 def seeds_random() -> bool:

@@ -17,7 +17,9 @@ _VARIABLE = "LOCKSTEP_LOADED"
 
 def allow(source: Path) -> None:
     """Once the program has loaded, from an unzipped bundle or from its file."""
-    os.environ[_VARIABLE] = json.dumps([str(source.absolute()), str(Path.cwd()), parameters.given])
+    # A bundle's manifest has them. With a variable above 128 KiB, Linux would start no program.
+    given = {} if source.is_dir() else parameters.given
+    os.environ[_VARIABLE] = json.dumps([str(source.absolute()), str(Path.cwd()), given])
     if (folder := str(Path(__file__).parent)) not in sys.path:
         sys.path.append(folder)
 

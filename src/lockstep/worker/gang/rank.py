@@ -296,14 +296,15 @@ class RankProcess(Rank):
             raise ProgramError("a gang with ranks_max cannot execute() a program")
         if isinstance(command, str | os.PathLike) or not command:
             raise ProgramError("execute() takes a list: the program, and then its arguments")
-        if (program := shutil.which(command[0])) is None:
+        words = [*map(str, command)]
+        if (program := shutil.which(words[0])) is None:
             raise ProgramError(f"there is no executable file {command[0]} on this node")
-        for each in filter(None, (program, *map(shutil.which, command[1:]))):  # Behind `env`, say.
+        for each in filter(None, (program, *map(shutil.which, words[1:]))):  # Behind `env`, say.
             self._join_pmix(mpi_library.pmix_for(str(each)))
             mpi_library.adapt_to(str(each))
         self._has_executed = True
         seat = self._batons.fd, self._seat
-        executable.execute(self, [*map(str, command)], seat, self._on_child, self._settle)
+        executable.execute(self, words, seat, self._on_child, self._settle)
 
     def keep_open(self, path: str | os.PathLike[str] | int) -> None:
         if isinstance(path, int):
