@@ -48,7 +48,7 @@ P5 wants each to finish a task of each program, and one task may be all that is 
 Workers on a shift take tasks without the agent, so a user's function within a bundled analysis stays off the board. A steered step may load a user's file, so its unfolding is no guest either.
 A user's own `analyse` counts as the user's with all its tasks, also the toolkit's. Freezing single tasks and relief are gone, since no bundled task takes a lock. One with threads, as OVITO's, keeps its core.
 
-**For an overdue result,** a task that cannot be suspended is ended, if it has run for under the 15 s that P5 covers. Its core goes straight to the urgent task, and it does not begin again before that result. The simulated heals with tasks of 14 s and 12 s all keep the 30 s in this way too.
+**For an overdue result,** a task that cannot be suspended is ended, if it has run for under the 15 s that P5 covers. Its core goes straight to the urgent task, and it does not begin again before that result. The simulated heals with tasks of 14 s and 12 s all keep the 30 s in this way too, since [the step's own analysis makes way](bugs/a-lost-step-waited-behind-its-own-analysis.md) for the unfolding of a lost partition.
 
 **For another run,** all of a run's processes still stand still, since a hung task must not keep its cores.
 

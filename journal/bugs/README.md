@@ -571,6 +571,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Saving, recovery and sick nodes
 
 - [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
+- [A lost step waited behind its own analysis](a-lost-step-waited-behind-its-own-analysis.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [The automatic checkpoints deleted a user's own](automatic-checkpoints-deleted-a-users-own.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)

@@ -201,6 +201,12 @@ def test_a_result_comes_in_time_if_both_programs_have_long_tasks_on_all_cores():
         assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 12))) == []
 
 
+@pytest.mark.parametrize("is_bundled", [True, False])
+def test_the_lost_step_does_not_wait_to_begin_behind_its_own_analysis(is_bundled):
+    world = healed([2], 0, nodes=4, costs_s=(14, 12), is_bundled=is_bundled)
+    assert misses(world) == []
+
+
 def test_a_task_that_makes_way_for_that_loses_no_work():
     """Whether one must depends on which tasks have just begun, so each victim is tried."""
     worlds = (healed([victim], 2, nodes=4, costs_s=(14, 12)) for victim in range(4))

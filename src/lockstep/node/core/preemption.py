@@ -11,9 +11,16 @@ from collections.abc import Iterator, Sequence
 from lockstep.node.core.effects import Effect, EndTask, SuspendTask
 from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    ReadyQueue,
+    StolenTask,
+    Unfolding,
+)
 from lockstep.node.core.scheduling.rows import Row, Yield
 from lockstep.node.core.scheduling.steps import SHORT_S
+from lockstep.protocol.graph import Side
 
 _LONG_S = 1.0  # A task is waited for if it is due to end sooner, and has not yet run for so long.
 _ENDED_S_MAX = 15.0  # P5 covers no longer steps, and a longer task would lose too much.
@@ -41,22 +48,29 @@ class Preemption:
             yield self._table.host(task, [core], now), task
 
     def serve_result(
-        self, lanes: Sequence[ReadyQueue], step: int, seen: Sequence[Sighting], now: float
+        self,
+        lanes: Sequence[ReadyQueue],
+        step: int,
+        seen: Sequence[Sighting],
+        has_volunteers: bool,
+        now: float,
     ) -> Iterator[tuple[Row, Item]]:
         """After free cores are given out. Tasks of one run's `lanes` are urgent up to `step`."""
         table, run = self._table, lanes[0].tenant[0]
         urgent = [] if table.free else self._urgent(lanes, step)
         states = (Yield.ASLEEP, Yield.ASKED, Yield.ENDING)
-        coming = (row for row in self._rows(*states) if _run_of(row) == run)
+        coming = [row for row in self._rows(*states) if _run_of(row) == run]
         for row, task in zip(coming, urgent[:], strict=False):
             urgent.remove(task)
             if row.yielding is Yield.ASLEEP:
                 task.lane.discard(task)
                 yield table.host(task, [row.index], now), task
         running = {*self._rows(Yield.NO, Yield.REFUSED)} if urgent else set()
-        own = (each for each in seen if each.row in running)
+        own = [each for each in seen if each.row in running]
         victims = [each for each in own if each.step > step and _may_make_way(each)]
         victims.sort(key=lambda each: (not _may_sleep(each.row), -each.step, each.ran_s))
+        if has_volunteers and not victims and not coming and any(map(_begins_step, urgent)):
+            victims = _youngest_analysis(own)
         for victim in victims[: len(urgent)]:
             if _may_sleep(victim.row):
                 self._ask(victim.row)
@@ -146,6 +160,18 @@ def _may_make_way(seen: Sighting) -> bool:
         return False
     is_long = max(seen.item.predicted_s - seen.ran_s, seen.ran_s) > _LONG_S
     return is_long and (_may_sleep(seen.row) or seen.ran_s < _ENDED_S_MAX)
+
+
+def _begins_step(item: Item) -> bool:
+    return isinstance(item, Unfolding) and item.lane.side is Side.SIMULATION
+
+
+def _youngest_analysis(seen: Sequence[Sighting]) -> list[Sighting]:
+    """It can be done again while a healed node simulates what the same result still lacks."""
+    if any(0 < each.item.predicted_s - each.ran_s < _LONG_S for each in seen):
+        return []
+    found = (each for each in seen if each.item.lane.side is Side.ANALYSIS and _may_make_way(each))
+    return heapq.nsmallest(1, found, lambda each: (not _may_sleep(each.row), each.ran_s))
 
 
 def _ready_up_to(lanes: Sequence[ReadyQueue], step: int) -> list[Item]:
