@@ -29,15 +29,16 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=4, ste
 """
 
 PATIENT = """
-import tempfile, time
+import os, tempfile, time
 from pathlib import Path
 import lockstep
 
 @lockstep.task
 def wait(partition):
-    tempfile.mkdtemp(prefix="began-", dir={folder!r})
+    note = tempfile.mkdtemp(prefix=f"began-{{partition}}-{{os.getppid()}}-", dir={folder!r})
     while not Path({folder!r}, "end").exists():
         time.sleep(0.05)
+    Path(note, "ended").touch()
     return 1
 
 program = lockstep.Program(
@@ -136,9 +137,13 @@ def test_they_go_on_without_a_cancel_and_a_long_task_then_ends_as_it_would_have(
         waiting = lab.submit("bob", job := Job(2, 3, task_s=0.01))
         eventually(lambda: waiting.status().record.published == 2, 300, every_s=0.5)
         lab.check(waiting, job)
+        first = [*tmp_path.glob("began-*")]
         (tmp_path / "end").touch()
         assert [result["x"] for result in patient.results()] == [2]
-        assert len([*tmp_path.glob("began-*")]) == 2
+        assert len(first) == 2 and all((each / "ended").exists() for each in first)
+        # The other node may repeat a task that has ended, to compare the two.
+        places = [each.name.rpartition("-")[0] for each in tmp_path.glob("began-*")]
+        assert len(places) == len({*places}) and patient.status().record.totals.recoveries == 0
 
 
 def test_near_empty_steps_blame_no_node_that_is_slow():
