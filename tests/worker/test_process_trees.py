@@ -1,6 +1,7 @@
 """P4 for all that a task starts: a core belongs to its whole tree, which ends with it."""
 
 import contextlib
+import itertools
 import os
 import signal
 import statistics
@@ -163,14 +164,14 @@ def solve(seconds):
     subprocess.run([sys.executable, "-S", "-c", code])
 
 @lockstep.task
-def look(x):
+def look(x, partition):
     from lockstep.board import suspended_s
     before_s = suspended_s()
-    work(0.3)
+    work(0.3 + partition * (work is burn))  # With even tasks, a pause is as good as a loan.
     return suspended_s() > before_s
 
 def analyse(step):
-    step.publish("x", step.gather(look(step.snapshot("x"))))
+    step.publish("x", step.gather(look(step.snapshot("x"), step.partition)))
 
 def main(rank):
     from mpi4py import MPI
@@ -209,7 +210,10 @@ def test_a_run_s_whole_tree_has_one_runnable_thread_a_core(tmp_path, code, ranks
         is_over.set()
         counter.join()
     assert any(any(line["x"]) for line in lines) == (AS_BUNDLED in code)  # Some were guests.
-    assert len(counts) == 2 and all(0.5 < statistics.mean(each) < 1.25 for each in counts.values())
+    assert len(counts) == 2 and max(map(statistics.mean, counts.values())) > 0.5
+    for each in counts.values():  # A node idles while it waits for a slower one's analysis.
+        at_work = [count for before, count in itertools.pairwise(each) if before or count]
+        assert 0.5 < statistics.mean(at_work) < 1.25
 
 
 def test_a_tree_s_children_are_killed_before_their_parents():
