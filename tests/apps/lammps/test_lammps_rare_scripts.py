@@ -32,7 +32,6 @@ def test_a_table_after_a_changing_box(tmp_path):
     assert np.allclose(theirs, ours, 0, 1e-8)
 
 
-@known("a rank takes the name for deleted, although another has written it anew")
 def test_a_rank_appends_to_a_name_that_it_has_moved(tmp_path):
     dump = "dump d all custom 5 d.%.txt id x"
     script = f"{COPPER}; {EAM}; fix 1 all nve; {dump}; run 15; undump d; shell mv d.1.txt old.txt; "
@@ -42,7 +41,6 @@ def test_a_rank_appends_to_a_name_that_it_has_moved(tmp_path):
     assert libraries.resumed(wheel(), ours, 2)["d.1.txt"] == (plain / "d.1.txt").read_bytes()
 
 
-@known("a word of a comment counts as an input")
 def test_a_file_that_only_a_comment_names_may_change(conda, tmp_path):
     bias = f"# plumed sum_hills --outfile fes.dat\n{DISTANCE}METAD ARG=d SIGMA=0.05 HEIGHT=3 PACE=4"
     inputs = {"p.dat": "INCLUDE FILE=bias.dat", "bias.dat": bias}
@@ -63,7 +61,6 @@ def test_plumed_in_a_folder_with_its_earlier_backups(conda, tmp_path):
     assert not status, said
 
 
-@known("forces that LAMMPS itself finds infinite count against the kernel")
 def test_the_kernels_stay_after_atoms_have_coincided(write):
     atom = "create_atoms 1 single 1 1 1 units box"
     lines = f"{atom}; {atom}; run 0; delete_atoms overlap 0.3 all all; fix 1 all nve; run 30"

@@ -434,6 +434,7 @@ class Files:
         own = Holdings(self.names() if has_news else self._others.told, begun, writing)
         if successions := self._others.share(own):
             self._hand_over(successions)
+        self._forgotten -= self._others.names  # Another rank has written them anew.
 
     def _hand_over(self, successions: list[Succession]) -> None:
         """A file that several ranks write in turn stays only with the last."""

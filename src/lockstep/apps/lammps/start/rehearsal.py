@@ -425,7 +425,8 @@ class _Rehearsal(Miniature):
             self._followed.add(name)
             path = None if name in self._read else files.contents(name)
             if path and path.is_file() and path.stat().st_size <= _LIST_BYTES_MAX:
-                words = {os.fsdecode(each) for each in path.read_bytes().split()}
+                uncommented = re.sub(rb"(?<!\S)#.*", b"", path.read_bytes())
+                words = {os.fsdecode(each) for each in uncommented.split()}
                 queue += [files.full_name(e) for e in sorted(words) if _may_be_name(e)]
 
     def _note_sample(self, is_analysed: bool) -> None:

@@ -181,9 +181,10 @@ struct StandIn {
     const bool is_counted = calls++ >= due;
     if (!is_counted && !is_at_an_end()) return true;
     if (is_counted) due = std::clamp(10 * (calls - 1), FIRST_GAP, calls - 1 + GAP_MAX);
+    const bool is_all_checked = checked == calls - 1;
     checked = calls, checked_at = lmp->update->ntimestep;
     if (checked_at == due_at) due_at = -1;
-    check();
+    if (!check(is_all_checked)) return due = calls, false;
     return say(failure), !*failure;
   }
 
@@ -195,7 +196,8 @@ struct StandIn {
   }
 
   // Atom by atom. It changes nothing that a later timestep depends on.
-  void check() {
+  // Returns false if LAMMPS's own values are not finite and no unchecked call can have caused that.
+  bool check(bool is_all_checked) {
     const Atom *atom = lmp->atom;
     evaluate(WITH_ENERGIES);
     const size_t all = kernels.all;
@@ -222,9 +224,11 @@ struct StandIn {
       most[3] = std::abs(most[3]) / std::max<bigint>(1, atom->natoms);
     }
     const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length);
-    if (std::isfinite(allowed) && most[2] <= allowed && most[3] <= allowed * length) return;
+    if (!std::isfinite(allowed) && is_all_checked) return false;
+    if (std::isfinite(allowed) && most[2] <= allowed && most[3] <= allowed * length) return true;
     snprintf(failure, sizeof failure, "a difference from the kernel of %s at timestep %lld, by %.2g in a force and %.2g in an energy",
              name.c_str(), (long long)lmp->update->ntimestep, most[2], most[3]);
+    return true;
   }
 
   // Only for the values of single atoms. The forces go to `forces`, or nowhere.
