@@ -274,6 +274,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
 - [A `clear` removed the frames of a dump](clear-removes-a-dumps-frames.md)
 - [A YAML average lacked its closing line, or had it twice](closing-line-after-an-undone-step.md)
+- [Coincident atoms dropped the kernels](coincident-atoms-dropped-the-kernels.md)
 - [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
 - [Files that Colvars reads did not travel, or were not kept](colvars-files-did-not-travel.md)
 - [A walker of Colvars wrote under a rank's scratch path](colvars-wrote-under-a-scratch-path.md)
@@ -570,9 +571,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
-- [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A lost step waited behind its own analysis](a-lost-step-waited-behind-its-own-analysis.md)
+- [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
+- [Appending to a name that had been moved lost lines](append-to-a-moved-name-lost-lines.md)
 - [The automatic checkpoints deleted a user's own](automatic-checkpoints-deleted-a-users-own.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
@@ -580,6 +582,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A checkpoint dropped the steps in doubt](checkpoint-dropped-the-steps-in-doubt.md)
 - [`checkpoint` of a run with two histories hung](checkpoint-of-two-histories-hung.md)
 - [The status was clean while both copies shared a rack](clean-status-with-copies-in-one-rack.md)
+- [A comment made a file an input](comment-made-a-file-an-input.md)
 - [The commit of a step counted reports, and did not name them](commit-counted-reports.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
 - [A damaged database ended a run's check at rest](damaged-database-ended-the-check-at-rest.md)
