@@ -3,6 +3,7 @@
 import dataclasses
 import io
 import zlib
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -15,6 +16,9 @@ from lockstep.apps.analysis.render import frame, png
 from lockstep.apps.analysis.render.camera import aim
 from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.analysis.settings import Distances
+from lockstep.client.inline import inline_results
+from lockstep.model import storing
+from lockstep.protocol.result import Extent
 from tests.apps.analysis.scenes import analyse, droplets, liquid, pixels_of, program_of, system_of
 
 ALONG_AN_AXIS = {"azimuth": 0, "elevation": 0, "field_of_view": 0}
@@ -178,3 +182,17 @@ def test_a_transparent_frame_on_white_is_the_white_one():
     laid = np.sqrt(colours**2 * cover + 255**2 * (1 - cover))  # Samples add up as light does.
     assert np.abs(laid - white)[:-18].max() <= 1.5
     assert np.abs(colours * cover + 255 * (1 - cover) - white)[-18:].max() <= 1
+
+
+def test_the_bands_of_a_large_frame_stay_with_partitions_all_over_the_box(monkeypatch):
+    system, positions = system_of(22, (4, 4, 2)), droplets(22)
+    table = {"width": 4100, "height": 1500, "samples": 1}
+    whole = analyse(system, positions, **table)["frame"]
+    monkeypatch.setattr(frame, "STORED_FROM_PIXELS", 1 << 22)
+    monkeypatch.setattr(storing, "IN_RESULT_BYTES_MAX", 0)
+    assert analyse(system, positions, **table)["frame"] == whole
+    [result] = inline_results(program_of(system, [positions], **table))
+    [parts] = result.joined.values()
+    keepers = Counter(each.partition for each in parts if isinstance(each, Extent))
+    assert not result.files and keepers.total() > 40
+    assert len(keepers) >= 30 and max(keepers.values()) == 2

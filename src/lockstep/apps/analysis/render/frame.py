@@ -2,7 +2,8 @@
 
 A partition traces its own atoms, in strips of rows. The frame is cut into bands, and each band
 has its own compositing tree over the partitions that can appear in it. The root of a tree
-compresses its band, so all that is left for the end of the step is to join some bytes.
+compresses its band, so all that is left for the end of the step is to join some bytes. Those of a
+large frame stay with the roots, and only the reader joins them.
 """
 
 import copy
@@ -10,6 +11,7 @@ import dataclasses
 import functools
 import itertools
 import math
+import zlib
 from typing import Any, NamedTuple
 
 import msgspec
@@ -30,8 +32,11 @@ from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
-FAN_IN = 32
+FAN_IN = 128
 TASK_S = 0.05
+STORED_FROM_PIXELS = 1 << 24
+"""Some 10 MB. To store a smaller frame, every partition's wait for two disks would cost more."""
+_GOLDEN = 0.6180339887
 _BAND_PIXELS = 1 << 17
 _ATOM_S, _PIXEL_S = 8e-8, 1.6e-7  # Typical costs. The graph must not depend on real timings.
 _STRAY = 0.25  # Of its length: how far atoms are drawn beyond a box that was not fitted to them.
@@ -45,7 +50,7 @@ class _Reach(NamedTuple):
 
 
 class _Team(NamedTuple):
-    """The partitions that can appear in a band. Their ranks count round from the root."""
+    """A band's root, and the partitions that can appear in it. Ranks count round from the root."""
 
     members: Array  # In order.
     first: int  # The root's place among them.
@@ -63,7 +68,7 @@ class _Team(NamedTuple):
 
 class _Teams(NamedTuple):
     of_band: list[_Team]
-    empty_bands: dict[int, list[int]]  # By the partition that finishes them.
+    rooted: dict[int, list[int]]  # By partition, the bands that it finishes.
 
 
 class Renderer:
@@ -118,14 +123,22 @@ class Renderer:
         areas = _screen_areas(self.camera, system, reach)
         tiles = self._declare_tiles(step, areas[step.partition], atoms, halo, sticks)
         box = drawn_box(system) if self._outline else None
-        teams = _teams(self.camera, system, reach, self._band_rows)
+        teams = _teams(self.camera, system, reach, self._band_rows, self._name)
         top, bottom = areas[step.partition, :, 1].tolist()
         crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
-        for number in [*crossed, *teams.empty_bands.get(step.partition, ())]:
+        is_stored = self.camera.width * self.camera.height >= STORED_FROM_PIXELS
+        if is_stored and step.partition not in teams.rooted:
+            step.store([])  # All must, or none.
+        for number in sorted({*crossed, *teams.rooted.get(step.partition, ())}):
             band, team = self.bands[number], teams.of_band[number]
             merged = _composite(step, self._name, band, team, tiles.get(band, []))
             if step.partition == team.root:
-                done = finish_band(merged, band, self.camera, self.look, box)
+                given = merged, band, self.camera, self.look, box
+                if is_stored:
+                    chunk, *checks = finish_band.options(outputs=3)(*given)
+                    done = png.Compressed(step.store(chunk), *checks)
+                else:
+                    done = finish_band(*given)
                 step.send(("finished", self._name, band.top), done, 0)
         if step.partition:
             return None
@@ -215,17 +228,17 @@ def _screen_areas(camera: Camera, system: System, reach: _Reach) -> Array:
 
 
 @functools.lru_cache(maxsize=4)
-def _teams(camera: Camera, system: System, reach: _Reach, rows: int) -> _Teams:
+def _teams(camera: Camera, system: System, reach: _Reach, rows: int, view: str) -> _Teams:
     """Found once, so that unfolding a partition does not cost more when there are more of them."""
     tops, bottoms = _screen_areas(camera, system, reach)[:, :, 1].T
     teams, count = _Teams([], {}), math.ceil(camera.height / rows)
     for number in range(count):
         members = np.flatnonzero((tops < (number + 1) * rows) & (bottoms > number * rows))
-        share = (number + 0.5) / count  # Roots differ from band to band, to spread the work.
-        if not len(members):
-            members = np.array([int(share * system.grid.size)])
-            teams.empty_bands.setdefault(int(members[0]), []).append(number)
-        teams.of_band.append(_Team(members, int(share * len(members))))
+        # Any run of partitions gets its share of any run of bands, wherever the atoms are.
+        root = int((number + zlib.crc32(view.encode())) * _GOLDEN % 1 * system.grid.size)
+        members = np.union1d(members, root)
+        teams.rooted.setdefault(root, []).append(number)
+        teams.of_band.append(_Team(members, int(members.searchsorted(root))))
     return teams
 
 

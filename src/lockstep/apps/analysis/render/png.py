@@ -4,9 +4,11 @@ Pillow would compress the whole frame on one core, at the very end of each step.
 that are flushed to a byte boundary can simply be joined, and their checksums combined.
 """
 
+import functools
+import operator
 import struct
 import zlib
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,7 +22,7 @@ _FILTER_LEFT, _FILTER_ABOVE = 1, 2
 
 
 class Compressed(NamedTuple):
-    chunk: bytes
+    chunk: Any  # Bytes, or the `lockstep.Stored` that stands for them.
     adler: int
     length: int
 
@@ -38,24 +40,22 @@ def compress(pixels: Array) -> Compressed:
     return Compressed(_chunk(b"IDAT", data), zlib.adler32(filtered.data), filtered.size)
 
 
-def assemble(bands: list[Compressed], width: int, height: int, has_alpha: bool = False) -> bytes:
+def assemble(bands: list[Compressed], width: int, height: int, has_alpha: bool = False) -> Any:
+    """The file, which is a `lockstep.Stored` if any band is."""
     low, high = 1, 0
     for band in bands:
         high = (high + (band.adler >> 16) + band.length * (low - 1)) % _ADLER_MODULUS
         low = (low + (band.adler & 0xFFFF) - 1) % _ADLER_MODULUS
     last_block = zlib.compressobj(wbits=-15).flush()
-    return b"".join(
-        [
-            b"\x89PNG\r\n\x1a\n",
-            _chunk(
-                b"IHDR", struct.pack(">IIBBBBB", width, height, 8, 6 if has_alpha else 2, 0, 0, 0)
-            ),
-            _chunk(b"IDAT", b"\x78\x01"),
-            *(band.chunk for band in bands),
-            _chunk(b"IDAT", last_block + struct.pack(">HH", high, low)),
-            _chunk(b"IEND", b""),
-        ]
-    )
+    header = struct.pack(">IIBBBBB", width, height, 8, 6 if has_alpha else 2, 0, 0, 0)
+    parts = [
+        b"\x89PNG\r\n\x1a\n" + _chunk(b"IHDR", header) + _chunk(b"IDAT", b"\x78\x01"),
+        *(band.chunk for band in bands),
+        _chunk(b"IDAT", last_block + struct.pack(">HH", high, low)) + _chunk(b"IEND", b""),
+    ]
+    if all(isinstance(each, bytes) for each in parts):
+        return b"".join(parts)
+    return functools.reduce(operator.add, parts)
 
 
 def _chunk(kind: bytes, data: bytes) -> bytes:
