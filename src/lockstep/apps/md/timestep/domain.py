@@ -86,6 +86,7 @@ class Domain:
             crew.array(f"receipts {post.seat}", (rows, 2), np.int32),
             np.zeros((2, rows // BLOCK + 1), np.int32),
             np.zeros((len(post.seated), tile.STRIPE), np.int64),
+            crew.array(f"wires {post.seat}", (2, 4 * rows, 1)),
             post.votes,
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.

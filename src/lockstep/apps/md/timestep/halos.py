@@ -5,7 +5,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Reals, inlined, signed, unsigned
 from lockstep.apps.md.forces import FORCES
-from lockstep.apps.md.timestep import tree
+from lockstep.apps.md.timestep import packing, tree
 from lockstep.apps.md.timestep.chunks import AHEAD
 from lockstep.apps.md.timestep.crew import Longs
 from lockstep.apps.md.timestep.layout import POINT
@@ -14,14 +14,17 @@ from lockstep.apps.md.timestep.tile import (
     END,
     FROM,
     GHOST_VIEWS,
+    HAS_ARRIVED,
     LAPS,
     READER,
     RECEIPTS,
     RECEIVED,
     SENT,
+    STRIPES,
     TARGET,
     TO,
     VIEWS,
+    WIRE,
     Tile,
 )
 
@@ -112,12 +115,33 @@ def add_received(tile: Tile, inbox: Reals, totals: Reals) -> None:
 
 
 @inlined
-def transfer(stripe: Longs, outbox: Reals, inbox: Reals) -> tuple[int, int]:
-    """As much as its link takes and has. Returns the bytes that are unsent, and missing."""
-    unsent = tree.transfer(stripe, tree.WRITE, stripe[SENT:], outbox, stripe[FROM], stripe[TO])
-    missing = tree.transfer(stripe, tree.READ, stripe[RECEIVED:], inbox, stripe[FROM], stripe[TO])
+def open_stripes(tile: Tile, width: int) -> None:
+    """For the next message, whose rows are so wide."""
+    end = 0
+    for stripe in tile.stripes[: tile.state[STRIPES]]:
+        stripe[WIRE], end = end, end + packing.words_max(stripe[TO] - stripe[FROM], width)
+        stripe[SENT] = stripe[RECEIVED] = stripe[HAS_ARRIVED] = 0
+    if end > tile.wires.shape[1]:
+        raise MemoryError("a core shares too many atoms")
+    for stripe in tile.stripes[: tile.state[STRIPES]]:
+        tile.wires[0, stripe[WIRE], 0] = 0
+
+
+@inlined
+def transfer(tile: Tile, stripe: Longs, outbox: Reals, inbox: Reals) -> tuple[int, int]:
+    """As much as its link takes and has. Returns the bytes that are unsent, and known to miss."""
+    out, into = tile.wires[0, stripe[WIRE] :], tile.wires[1, stripe[WIRE] :]
+    if not packing.words(out):
+        packing.pack(outbox[stripe[FROM] : stripe[TO]], out)
+    unsent = tree.transfer(stripe, tree.WRITE, stripe[SENT:], out, 0, packing.words(out))
+    missing = tree.transfer(stripe, tree.READ, stripe[RECEIVED:], into, 0, 1)
+    if not missing:
+        missing = tree.transfer(stripe, tree.READ, stripe[RECEIVED:], into, 0, packing.words(into))
     if min(unsent, missing) == tree.CUT_OFF:
         raise ConnectionResetError(tree.BROKEN_LINK)
+    if not (missing or stripe[HAS_ARRIVED]):
+        packing.unpack(into, inbox[stripe[FROM] : stripe[TO]])
+        stripe[HAS_ARRIVED] = True
     return unsent, missing
 
 

@@ -20,8 +20,6 @@ from lockstep.apps.md.timestep.tile import (
     GHOST_VIEWS,
     NOTES,
     RECEIPTS,
-    RECEIVED,
-    SENT,
     STRIPES,
     TARGET,
     VIEWS,
@@ -29,8 +27,8 @@ from lockstep.apps.md.timestep.tile import (
 )
 from lockstep.apps.md.timestep.tree import ADDRESSES, SESSION
 
-STRIPE_ROWS = 512
-"""Their forces fill one TLS record."""
+STRIPE_ROWS = 1024
+"""Their forces, once packed, about fill one TLS record."""
 _HASH = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -49,9 +47,9 @@ def lay_stripes(tile: Tile, room: Room, partners: Longs2, heads: Indices) -> boo
             for side in range(2):
                 edge = heads[place] + size * (lane + side) // used
                 room.carried[worker, 2 * count + side] = stripe[FROM + side] = edge
-            stripe[SENT] = stripe[RECEIVED] = 0
             count += 1
     tile.state[STRIPES] = tile.flags[worker, NOTES] = count
+    halos.open_stripes(tile, 1)
     return are_open
 
 
@@ -67,7 +65,7 @@ def swap_ids(tile: Tile, room: Room) -> int:
     """As far as it can without waiting. Returns how many bytes are left."""
     left = 0
     for stripe in tile.stripes[: tile.state[STRIPES]]:
-        left += max(halos.transfer(stripe, room.outbox, room.inbox))
+        left += max(halos.transfer(tile, stripe, room.outbox, room.inbox))
     return left
 
 

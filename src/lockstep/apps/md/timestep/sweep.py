@@ -237,15 +237,14 @@ def _keep_going(tile: Tile, boxes: Boxes) -> None:
         state[POSTING] = _IS_PACKED
         charge(tile, ADDING)
     if state[POSTING] == _IS_PACKED and have_raised(tile, state[FEEDERS], PACKED, stamp):
-        for stripe in stripes:
-            stripe[SENT] = stripe[RECEIVED] = 0
+        halos.open_stripes(tile, boxes.outbox.shape[1])
         state[POSTING] = _SENDS
     if state[POSTING] < _SENDS:
         return
     unsent = missing = moved = 0
     for stripe in stripes:
         before = stripe[SENT] + stripe[RECEIVED]
-        more, less = halos.transfer(stripe, boxes.outbox, boxes.inbox)
+        more, less = halos.transfer(tile, stripe, boxes.outbox, boxes.inbox)
         unsent, missing = unsent + more, missing + less
         moved += stripe[SENT] + stripe[RECEIVED] - before
     state[POSTING] = _SENDS if unsent else _RECEIVES if missing else 0

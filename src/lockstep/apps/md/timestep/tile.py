@@ -9,7 +9,7 @@ from typing import Annotated, NamedTuple
 from lockstep.apps.kernels import atomics, simd
 from lockstep.apps.kernels.kernel import IndicesOut, Out2, inlined
 from lockstep.apps.md.timestep.chunks import ListsIn
-from lockstep.apps.md.timestep.crew import LINE, WORKER, Indices2, Longs, Longs2, fields_of
+from lockstep.apps.md.timestep.crew import LINE, WORKER, Indices2, Longs, Longs2, Out3, fields_of
 from lockstep.apps.md.timestep.tree import ADDRESSES, RelayIn
 
 PROGRESS, PACKED, DELIVERED, CAST, DECIDED, NOTES, FLAGS = range(0, 7 * LINE, LINE)
@@ -36,8 +36,8 @@ TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SORTING, LISTING, SINCE, CLOCKS 
 Sorting includes its waits.
 """
 
-FROM, TO, SENT, RECEIVED, STRIPE = range(ADDRESSES, ADDRESSES + 5)
-"""A stripe has its link's `addresses`, and its range of entries."""
+FROM, TO, WIRE, SENT, RECEIVED, HAS_ARRIVED, STRIPE = range(ADDRESSES, ADDRESSES + 7)
+"""A stripe has its link's `addresses`, its range of entries, and its place in the `wires`."""
 
 BEGIN, END, TARGET, READER, LAPS, VIEW = 0, 1, 2, 3, 4, 7
 """A *view* is a range of `Tile.sent`, and where its copies begin: among another tile's ghosts, or
@@ -66,6 +66,8 @@ class Tile(NamedTuple):
     loot: Indices2
     """While it helps: the blocks that it has added to, and for each block whether it is one."""
     stripes: Longs2
+    wires: Out3
+    """The stripes as they leave and as they arrive, which is packed, with a row for each word."""
     votes: RelayIn
 
 
