@@ -28,8 +28,8 @@ class Batons:
     """The launcher's side: a seat for each of the node's ranks."""
 
     def __init__(self, count: int) -> None:
-        self.fd = syscalls.shared_memory("lockstep-batons", count * _SEAT.itemsize)
-        self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
+        self.fd = syscalls.shared_memory("lockstep-batons", (count + 1) * _SEAT.itemsize)
+        self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT, count)  # `Strangers` follow.
         self._address = self._seats.ctypes.data
         self._seats["core"] = -1
 

@@ -26,6 +26,7 @@
 #include <unistd.h>
 
 #include "native.h"
+#include "strangers.h"
 
 enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
@@ -34,8 +35,6 @@ enum {
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
     POLL_NS_MIN = 5000,   // Between two loans, so that a message of several parts gets through.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
-    AWAY_NS_MAX = 500000,  // After a longer yield, none follows for so many times its length.
-    AWAY_TIMES = 50,
 };
 
 enum { SHUT = 0, OPEN = -1 };  // Or else an inbox has a seat's number, plus one.
@@ -252,7 +251,7 @@ int lockstep_baton_join(int fd, int seat) {
     if (fcntl(fd, F_GET_SEALS) < 0 || fstat(fd, &file)) return -1;  // Only a file in memory.
     seats = mmap(NULL, file.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (seats == MAP_FAILED) return -1;
-    mine = seats + seat, process = getpid(), seat_count = file.st_size / sizeof(Seat);
+    mine = seats + seat, process = getpid(), seat_count = file.st_size / sizeof(Seat) - 1;
     pthread_atfork(NULL, NULL, leave_to_parent);
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = BATON_SIGNAL};
     event._sigev_un._tid = own_thread = syscall(SYS_gettid);
@@ -287,12 +286,11 @@ int sched_yield(void) {
         return 0;
     }
     if (!mine->is_pinned) return syscall(SYS_sched_yield);
-    static int64_t again_ns;
-    if (++polls % POLLS_A_YIELD || now_ns < again_ns) return 0;
+    Strangers *strangers = (Strangers *)(seats + seat_count);
+    if (++polls % POLLS_A_YIELD || !lockstep_may_yield(strangers, now_ns, now_ns - began_ns)) return 0;
     syscall(SYS_sched_yield);
-    // A stranger keeps the core for a whole slice, and would get one in every wait of the timestep.
-    int64_t away_ns = lockstep_now_ns() - now_ns;
-    if (away_ns > AWAY_NS_MAX) again_ns = now_ns + AWAY_TIMES * away_ns;
+    int64_t back_ns = lockstep_now_ns();
+    lockstep_note_yield(strangers, back_ns, back_ns - now_ns);
     return 0;
 }
 
