@@ -79,8 +79,35 @@ def test_an_analysis_that_fits_the_waits_gets_no_core():
     assert story.step_s(5, 15) < 1.05 * 4
 
 
+def test_it_gets_none_either_if_it_is_most_of_the_work():
+    """As on a slow network. Its grant is then for most cores."""
+    story = Malleable(lambda _: (1, 5), waits=0.9, steps=8)
+    story.finish()
+    assert not [move for move in story.program.moves if move[0] > 1]
+
+
+def test_the_ranks_waits_count_against_the_share_of_a_user_s_analysis():
+    story = Malleable(lambda _: (1, 3), waits=0.9, steps=8, is_bundled=False)
+    story.finish()
+    assert min(count for step, count in story.program.moves if step > 3) >= 5
+
+
+def test_a_task_that_outlasts_one_step_s_waits_holds_up_no_turn():
+    world = World(0, cores=[8, 8])
+    options = {"state_bytes": 1000, "ranks_max": 99, "malleable": True, "waits": 0.75}
+
+    def cost_s(side, step, partition):
+        return (1, 4 if partition == step else 0.1)[side]
+
+    world.submit(RUN, program := GangProgram(16, 12, cost_s, 1, **options), nodes_min=2)
+    world.run_until(lambda: len(program.turns) == 2)
+    began_at = world.clock.now
+    world.run_until(lambda: len(program.turns) == 12)
+    assert world.clock.now - began_at < 1.01 * 10 * 4 and not program.moves
+
+
 def test_ranks_that_leave_a_guest_its_core_get_an_idle_one_at_once():
-    story = Malleable(lambda _: (3, 1), waits=0.1, steps=10)
+    story = Malleable(lambda _: (3, 1), waits=0.08, steps=10)
     story.finish()
     assert min(count for step, count in story.program.moves if step > 1) == 6
 

@@ -32,15 +32,22 @@ class Division:
         self._lane = analysis.lane.siblings[Side.SIMULATION]
         self._may_lend = True  # Until a task could not be suspended.
         self._waiting = 0.0  # The cores whose ranks waited in the last turn, on average.
+        self._work_s = self._waits_s = 0.0  # The ranks' core-seconds in that turn.
         self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
         self._following: Following | None = None  # While cores may come and go.
+
+    @property
+    def do_waits_suffice(self) -> bool:
+        """Whether the analysis of all nodes together fits into their ranks' waits."""
+        return self._share < 0 and self._lane.has_guests
 
     def arrange(self, record: RunRecord, table: CoreTable, is_malleable: bool) -> None:
         """Says whether a turn hosts."""
         lane, may_suspend = self._lane, self._may_suspend(record)
         lane.is_malleable, lane.has_guests = is_malleable, may_suspend and self._waiting > 0
+        lane.keeps_cores = not is_malleable or self.do_waits_suffice
         goes_on = lane.has_guests or is_malleable or self.pauses  # Or else a guest never would.
-        is_due = self.is_overdue or table.overdue[record.id] > 0
+        is_due = self.is_overdue or self._spares_a_task(record, table)
         lane.hosts = may_suspend and goes_on and table.granted == [record.id] and not is_due
 
     def fit(self, record: RunRecord, table: CoreTable, ranks: int, step: int, now: float) -> None:
@@ -52,7 +59,7 @@ class Division:
             usable = self._allowed(record, table) + int(self._lent())
             self.spare = max(0, usable - self._tasks(table)) * (not self.is_overdue)
         if turn and self._following:
-            may_suspend = self._may_suspend(record) and not table.overdue[record.id]
+            may_suspend = self._may_suspend(record) and not self._spares_a_task(record, table)
             guests = analysis.tenant if may_suspend else None
             self._following.follow(table, turn, lane.width, guests, now)
 
@@ -68,7 +75,12 @@ class Division:
         """The cores that this node's analysis needs beside the ranks, if it gets their waits."""
         if not record.spec.policy.lends or record.spec.policy.name == "turns":
             return 0.0
-        return table.owned[self._analysis.lane.tenant] - self._lent()
+        # A grant divides only the work. The waits make the step longer, with or without guests.
+        work_s = self._work_s + self._analysis.gauge(0, 1.0).cost_s
+        owned, cores = table.owned[self._analysis.lane.tenant], sharing.cores_for(record, table)
+        lent_s = _LOANS_YIELD * self._waits_s * self._lane.has_guests
+        step_s = work_s + self._waits_s - lent_s
+        return (owned * work_s - cores * lent_s) / step_s if step_s else owned
 
     def may_overlap(self, table: CoreTable) -> bool:
         """Whether a turn could begin at once, with the analysis going on in its waits."""
@@ -93,11 +105,16 @@ class Division:
             self._may_lend = False
             self._out.append(Log(f"run {run}: {_NO_LOANS}"))
         has_waits = turn.waits_s > _WAITS_MIN * turn.usage.wall_s
+        self._work_s, self._waits_s = turn.usage.useful_s, turn.waits_s
         self._waiting = turn.waits_s / (turn.turn_s or 1) * has_waits
 
     def _may_suspend(self, record: RunRecord) -> bool:
         is_auto = record.spec.policy.name == "auto" and record.spec.policy.lends
         return is_auto and self._may_lend and self._analysis.lane.is_bundled
+
+    def _spares_a_task(self, record: RunRecord, table: CoreTable) -> bool:
+        """One that may hang keeps its core, unless it would get on as a guest too."""
+        return table.overdue[record.id] > 0 and not self.do_waits_suffice
 
     def _lent(self) -> float:
         return _LOANS_YIELD * self._waiting * self._lane.has_guests

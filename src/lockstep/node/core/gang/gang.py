@@ -223,8 +223,10 @@ class Gang:
             return False
         cores = sum(owned[tenant] for tenant in analysis.family)
         shares = self._lane.is_malleable and cores > 1 and not self.division.is_overdue
-        overlaps = shares or self.division.may_overlap(table)
-        if overlaps and self._analysis.computed_through() >= stint.step - 2:
+        fills_waits = self.division.may_overlap(table)
+        if fills_waits and self.division.do_waits_suffice:
+            return True  # All nodes would stand still for this one's last tasks.
+        if (shares or fills_waits) and self._analysis.computed_through() >= stint.step - 2:
             return True
         spare = max(0, cores - rows)
         busy = running[analysis.tenant] - analysis.short.idle - spare

@@ -220,7 +220,7 @@ class CoreTable(Rows):
             for core, host in self.hosts.items()
             if host.item and host.item.lane is gang and not self.rows[core].item
             # Its first core is never recalled, so a guest could be stuck there.
-            if not (gang.is_malleable and host.index == len(self.rows) + core)
+            if gang.keeps_cores or host.index != len(self.rows) + core
         ]
 
     def _seat_guests(self, lane: ReadyQueue, now: float) -> Iterator[tuple[Row, Item]]:

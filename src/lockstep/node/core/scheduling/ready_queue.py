@@ -302,6 +302,7 @@ class ReadyQueue:
         self.hosts = False  # That turn suspends the analysis, and so need not wait for it.
         self.has_guests = False  # Analysis tasks begin in the waits of a turn that hosts.
         self.is_malleable = False  # The turn gives up and takes single cores, so it always hosts.
+        self.keeps_cores = False  # That turn is to leave none to the analysis.
         self.keeps_rows = False  # That turn is about to be queued.
         self.ticket: int | None = None  # Of that turn, until it has them.
         self.predictor = predictor
