@@ -233,3 +233,20 @@ for _ in range(200):
     gates.host(1, False)
     time.sleep(0.001)
 """)
+
+
+def test_a_rank_that_looks_at_many_links_between_two_yields_still_lends():
+    run("""
+import ctypes, socket
+from lockstep.worker.gang.links import stream
+
+(ours, theirs), link = socket.socketpair(), stream.Stream(1.0)
+link.resume(ours, 0)
+read, bio = stream._openssl("BIO_read", ctypes.c_int, *[ctypes.c_void_p] * 3), link.bio()
+start(watch_the_rank)
+become_host()
+looks, byte = shared[LOOKS], ctypes.create_string_buffer(1)
+while shared[LOOKS] == looks:
+    assert all(read(bio, byte, 1) < 0 for _ in range(200))
+    wait()
+""")

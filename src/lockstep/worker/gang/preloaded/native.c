@@ -32,7 +32,7 @@ enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
     ROAMING_SLICE_NS = 1000000,  // All must have had their turns within a timestep.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
-    POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
+    POLL_NS_MAX = 20000,  // Between two polls that are so close, a rank has waited.
     POLL_NS_MIN = 5000,   // Between two loans, so that a message of several parts gets through.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
 };
@@ -259,16 +259,28 @@ int lockstep_baton_join(int fd, int seat) {
     return timer_create(CLOCK_MONOTONIC, &event, &timer);
 }
 
+static int64_t polled_ns;
+
+// Returns whether the rank has only waited since its last poll.
+static int goes_on_waiting(int64_t now_ns) {
+    if (now_ns - polled_ns >= POLL_NS_MAX) return 0;
+    mine->waited_ns += now_ns - polled_ns, polled_ns = now_ns;
+    return 1;
+}
+
+// A link had nothing to read. One look at dozens of them takes as long as a piece of work.
+void lockstep_note_poll(void) {
+    if (may_pass) goes_on_waiting(lockstep_now_ns());
+}
+
 int sched_yield(void) {
     static unsigned polls;
     if (mine) mine->waits++;
-    static int64_t polled_ns, began_ns, returned_ns;
+    static int64_t began_ns, returned_ns;
     if (!may_pass) return syscall(SYS_sched_yield);
     if (mine->is_void) return errno = ECANCELED, -1;
-    int64_t now_ns = lockstep_now_ns(), since_ns = now_ns - polled_ns;
-    if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
-    else began_ns = now_ns;
-    polled_ns = now_ns;
+    int64_t now_ns = lockstep_now_ns();
+    if (!goes_on_waiting(now_ns)) began_ns = polled_ns = now_ns;
     if (seats + mine->next != mine || mine->inbox > SHUT) {  // The timer may change the ring here.
         if (now_ns - mine->taken_ns > HOLD_NS_MIN) pass(0);
         return 0;

@@ -33,6 +33,7 @@ Owner lockstep_owner_of(void *code);
 int64_t lockstep_now_ns(void);
 void lockstep_note_broken(int error);
 void lockstep_note_hang_up(void);
+void lockstep_note_poll(void);
 int lockstep_baton_is_claimed(void);
 void lockstep_baton_claim(void);
 void lockstep_baton_take_over(void);

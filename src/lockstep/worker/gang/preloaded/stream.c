@@ -108,7 +108,7 @@ int lockstep_stream_read(void *bio, char *room, int size) {
         in->next += count;
     } else if (stream->is_up) {
         stream->received += count = moved(stream, recv(stream->fd, room, size, MSG_DONTWAIT));
-        stream->empty_reads += !count;
+        if (!count) stream->empty_reads++, lockstep_note_poll();
     }
     return answer(bio, stream, count, BIO_READ);
 }
