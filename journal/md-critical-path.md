@@ -6,3 +6,62 @@ On 74 machines a timestep of the main job took 72 to 157 ms, of which forces too
 
 1. Where does that time go, along the critical path? What does a bare exchange take on the same machines? This needs 64 machines of 8 cores, since votes have two stages there and a domain has its full number of partners.
 2. After each change: what has it gained on the same machines, and what is the largest part now?
+
+The machines were virtual EPYCs that gave 7 of their 8 cores to a node, with a client and three control hosts apart. Traffic went through tunnels, with a least round trip of 2 ms.
+The job is `benchmarks.main_job file:auto --table --phase-steps 2 --timesteps 200 --pixels 320000`: 537,600 atoms, and 1,400 timesteps after the first step.
+
+## Before
+
+Two runs of be218629 took **105 and 110 s, for a limit of 34 s**: 240 and 230 steps an hour, with the same bytes. The limit is the run's own account of its work, spread evenly. The bare exchanges need less: 11.7 ms each, or 16 s, among 16 partners with 540 kB (`benchmarks.md.bare_halos`).
+
+| Seconds from a step's beginning: half, 90%, last | calm | scene | condensing | drops |
+|---|---|---|---|---|
+| The simulation's work alone | 1.2, 1.5, 1.9 | 1.5, 1.9, 2.2 | 2.6, 3.1, 3.4 | 4.9, 5.3, 6.1 |
+| The simulation | 8.9, 8.9, 9.2 | 12.7, 12.7, 12.8 | 12.6, 12.7, 12.9 | 14.3, 14.3, 14.4 |
+| The analysis's work alone | 1.0, 2.9, 4.0 | 3.1, 9.0, 14.2 | 1.2, 2.2, 3.0 | 1.0, 2.2, 2.9 |
+| The analysis | 12.8, 14.5, 16.1 | 21.0, 25.0, 27.2 | 21.4, 25.4, 26.4 | 22.4, 25.0, 26.4 |
+| The result, at the client | 20.5 | 33.7 | 28.5 | 28.4 |
+
+That is the first run. Its cores computed for 0.35 of the time, sent for 0.002, were on disk for none, waited for ranks for 0.49, and were idle for 0.14.
+The last node of the analysis ends with `publish`, after tasks of 5 to 8 s. The busiest has 2.5 to 3.7 times the mean.
+
+### The critical path
+
+Each rank noted its clock at the beginning of each round, when it sent, when each stripe had come, and around renewals, musters and saves. The machines' clocks were aligned by their quickest messages, to within 0.3 ms.
+The path goes back from a step's end, always to the partner whose message came last. This is the second run, without the one step in which the gang was launched again.
+
+| | Seconds | What was behind it |
+|---|---|---|
+| Halos on their way | 34.5 | A message to a rank that waits takes 2.6 to 3.9 ms, and one in a hundred 15 to 21. A round ends with the slowest of about a thousand. |
+| The mean machine's forces | 15.1 | |
+| Between steps | 8.7 | Fences that wait for the analysis, up to 2.4 s. New links, 0.2 to 0.9 s. |
+| Waits within a crew | 8.0 | Three machines of 63 have 0.8 of this and of the next but one: their hosts take the CPUs away for 5 to 40 ms. |
+| Musters | 6.4 | 0.45 s each, half of it for new links. One step had nine, each since one node took or gave a core. |
+| Slower machines' forces | 2.3 | |
+| Renewals: sorting, mail and ids | 3.1 | |
+| Votes on their way | 2.2 | A round with a ballot takes 10 ms more than one without, and over a third had one. |
+| Moves | 1.0 | |
+| **Six steps** | **81.3** | |
+
+The seventh step took 14 s, and so did the last result after its step.
+
+**The skin had run away,** from 1 Å to 6.55, which is 0.8 of the cutoff. A renewal's time included its waits for the network, but was compared with the work alone. A domain then got 1.66 MB in each round, from up to 37 partners.
+
+### What the network alone allows
+
+A C program did what a timestep does, on the same machines: seven pinned threads compute for 5.5 ms, meet, and swap stripes over plain TCP with 18 partners. These are milliseconds a round, in three turns of 80.
+
+| | | |
+|---|---|---|
+| 500 kB, as `md` sent in the clouds | 30, 31, 26 | |
+| 1.6 MB to 26 partners, as in the drops | 43, 44, 39 | |
+| 170 kB | 31, 23, 22 | **So bytes matter,** which led to [packed stripes](md-fewer-exchanges.md). |
+| 170 kB to 6 partners | 20, 21, 18 | |
+| 170 kB, all through one thread | 26, 23, 23 | No gain. |
+| 170 kB, with Reno in place of BBR | 26, 24, 24 | No gain. |
+| 500 kB, with naps of 0.1 ms in the waits | 40, 42, 29 | **Worse.** I had guessed that spinning ranks used up their machine's share of its host. |
+| 500 kB, asleep in `poll` | 48, 48, 31 | Worse still: an idle virtual CPU is slow to wake. |
+| 170 kB: all 64, without the worst 4, and without the worst 8 | 22, 18.8, 17.5 | Means of two or four turns. |
+
+So a round that *also computes* costs 17 to 24 ms beyond its work, and not the bare 12: with all cores busy, a machine's host takes up to two of its eight away.
+Leaving out the worst four machines gains 14% of such a round, and costs 6% of the cores. Only two of them were still among the three worst a minute later.

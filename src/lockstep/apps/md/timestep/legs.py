@@ -65,7 +65,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 _END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS, _BOLDNESS = range(8)
 _LEG, _DT, _CUTOFF, _PLAN = range(8, 12)
 FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
-_LEG_MAX, _LEG_NS = 16, 100_000_000  # Cores come and go only between legs.
+_LEG_MAX = 16
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
 _CACHED = 256  # So many atoms.
@@ -259,7 +259,8 @@ def _run(
         for left in range(length - 1 + int(plan[_ARE_NEW]), -1, -1):
             _call(moves[int(left == length) :])
             if not left:
-                state[VOTE], state[MUST_CAST] = _vote(course, state, plan, length, 1 - half), True
+                state[VOTE] = _vote(course, state, plan, length, 1 - half, wishes.leg_ns[0])
+                state[MUST_CAST] = True
                 if compiled_wants_muster(wishes):
                     state[VOTE] = max(state[VOTE], MUSTER)
             _call(passes)
@@ -313,7 +314,7 @@ def _go_back(course: Course, variables: Reals, half: int) -> None:
 
 
 @inlined
-def _vote(course: Course, state: Longs, plan: Reals, length: int, half: int) -> int:
+def _vote(course: Course, state: Longs, plan: Reals, length: int, half: int, leg_ns: int) -> int:
     """It also keeps the atoms for the next leg. The last that have moved are still in the cache."""
     has_broken = points.have_broken(course.strays[0], plan[_LEEWAY])
     if has_broken or course.clock[IS_TROUBLED] or state[HAS_FAILED]:
@@ -323,7 +324,7 @@ def _vote(course: Course, state: Longs, plan: Reals, length: int, half: int) -> 
         first = max(end - _CACHED, 0)
         left = min(left, points.timesteps_left(atoms[first:end], plan[_DT], plan[_LEEWAY]))
         _keep_atoms(course, half, first, end)
-    most = max(_LEG_NS * state[TIMED] // max(state[COST_NS], 1), 2) if state[TIMED] else left
+    most = max(leg_ns * state[TIMED] // max(state[COST_NS], 1), 2) if state[TIMED] else left
     return -min(left, most) if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 4) else EXPIRE
 
 

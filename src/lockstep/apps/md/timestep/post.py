@@ -1,6 +1,7 @@
-"""One worker's links to the workers in the same seat of other domains, each made when first needed.
+"""One worker's links to the workers in the same seat of other domains.
 
-The first worker of a crew also has links of their own for the `tree`.
+All domains wait while two make a link, so as many as can be afforded are made at the launch, and
+the others when first needed. The first worker of a crew also has links of their own for the `tree`.
 """
 
 import functools
@@ -20,6 +21,7 @@ from lockstep.apps.md.timestep import tree
 from lockstep.apps.md.timestep.crew import Longs2
 
 _LENGTH_BYTES = 8
+_AHEAD_MAX, _CREWS_AHEAD_MAX = 80, 512  # The links that a worker and a crew make at the launch.
 
 Lanes = dict[int, tuple[int, int]]
 """For some partners: this worker's place among those that carry a message, and their number."""
@@ -39,11 +41,11 @@ class Post:
         self._rank, self._crews, self.seat = rank, crews, crews[self.here].index(rank.number)
         self.seated = [(1 << len(ranks)) - 1 for ranks in crews]
         """For each domain, a bit for each seat whose rank works in this step."""
-        self.links: dict[int, Any] = {}
         self.waited_s = 0.0
         self._stages = [] if self.seat else tree.stages(self.here, len(crews))
         kin = {each for stage in self._stages for each in (*stage.sources, *stage.targets)}
         self._tree_links = self._connect(kin - {self.here})
+        self.links = self._connect(self._likely_partners())
         self.votes = tree.relay_of(self._stages, self._tree_links, 1, adds=False)
         self._relays: dict[int, tree.Relay] = {}
 
@@ -104,6 +106,13 @@ class Post:
         place, count = (seats % (1 << self.seat)).bit_count(), seats.bit_count()
         turn = (self.here + partner + self.here * partner) * 0x9E3779B1 >> 16
         return (place + turn) % count if seats >> self.seat & 1 else count, count
+
+    def _likely_partners(self) -> list[int]:
+        """Any domain may become one, and short messages take the first lanes."""
+        seats, others = [*map(len, self._crews)], {*range(len(self._crews))} - {self.here}
+        lanes = min(_AHEAD_MAX * min(seats), _CREWS_AHEAD_MAX) // max(len(others), 1)
+        found = ((each, *self._lane_to(each)) for each in others)
+        return [each for each, lane, count in found if lane < min(lanes, count)]
 
     def _connect(self, domains: Collection[int]) -> dict[int, Any]:
         peers = {self._crews[each][self.seat]: each for each in domains}

@@ -19,6 +19,7 @@ _TURN, _ENDED, _SEATS = range(3)  # The door then has an entry for each seat.
 _KNOCKS, _IS_HEARD = -1, -2  # Or else 0, or the seats of the crew that takes it in.
 _FOR_CORES, _FOR_COSTS = 10, 100  # The least times between musters, in what the last one took.
 _COSTS_S_MIN, _GROWTH_MAX = 1.0, 4
+_LEG_S_MIN, _FOR_LEGS = 0.1, 2  # Cores come and go only between legs, but each ends in a ballot.
 
 
 class Wishes(NamedTuple):
@@ -26,6 +27,8 @@ class Wishes(NamedTuple):
     door: Longs
     due_ns: Longs
     """From when on cores may go and costs are compared, and then if so many ranks knock."""
+    leg_ns: Longs
+    """How long a leg may take. Where musters are slow, so are ballots."""
 
 
 WishesIn = Annotated[Wishes, fields_of(Wishes)]
@@ -37,7 +40,8 @@ class Roll:
     def __init__(self, crew: Crew, seat: int) -> None:
         self._crew, self._seat, self._step, self._price_s = crew, seat, 0, 0.0
         self._door = crew.array("door", (_SEATS + crew.seats,), np.int64)
-        self.wishes = Wishes(np.zeros(1, np.int32), self._door, np.zeros(2 + crew.seats, np.int64))
+        times = np.zeros(2 + crew.seats, np.int64), np.zeros(1, np.int64)
+        self.wishes = Wishes(np.zeros(1, np.int32), self._door, *times)
 
     def begin(self, step: lockstep.RankStep, seats: int) -> int:
         """Returns the seats of the crew that this rank works in, or 0."""
@@ -78,6 +82,7 @@ class Roll:
         later_s = [_FOR_CORES * price_s, max(_FOR_COSTS * self._price_s, _COSTS_S_MIN)]
         later_s += [min(_FOR_CORES, seats / knocks) * price_s for knocks in range(1, seats + 1)]
         self.wishes.due_ns[:] = [time.monotonic_ns() + int(each * 1e9) for each in later_s]
+        self.wishes.leg_ns[0] = int(max(_FOR_LEGS * self._price_s, _LEG_S_MIN) * 1e9)
 
     def _knock(self) -> int:
         door, at = self._door, _SEATS + self._seat

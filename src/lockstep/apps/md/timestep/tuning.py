@@ -13,6 +13,7 @@ _UNEVEN, _NOISE = 0.04, 0.2  # Of the mean cost: the error of a cut, and that of
 _SKIN_FACTORS = np.array([1.0, 0.6, 0.8, 1.25, 1.6])
 _SKIN_MIN = 0.02  # In cutoffs.
 _GROWING, _GROWING_IF_SIFTED = 0.6, 0.08  # Shares of all work.
+_GROWING_WAITS = 0.12  # Larger halos take longer, and have more partners.
 _GAIN_MIN = 0.02
 _CHEAP = 0.1  # Of a step.
 _PAYBACK = 2  # Other cuts must have been worth so many times what the last cut took.
@@ -53,6 +54,8 @@ class Record(NamedTuple):
     renewing_s: float = 0.0
     renewals: float = 0.0
     last_renewal_s: float = 0.0
+    waited_s: float = 0.0
+    """Besides `all_s`. Renewals have some of both."""
 
     def after(self, crews: Sequence[Times], cores: Sequence[int]) -> "Record":
         costs_s = np.array([max(each.busy_s - each.saving_s, 1e-9) for each in crews])
@@ -66,13 +69,14 @@ class Record(NamedTuple):
             self.renewing_s * _MEMORY + math.fsum(each.renewing_s for each in crews),
             self.renewals * _MEMORY + crews[0].renewals / cores[0],
             math.fsum(each.last_renewal_s for each in crews),
+            self.waited_s * _MEMORY + math.fsum(each.all_s - each.busy_s for each in crews),
         )
 
     def for_other_cuts(self) -> "Record":
         return self._replace(costs_s=np.zeros_like(self.costs_s), steps=0.0, missed_s=0.0)
 
     def for_another_skin(self) -> "Record":
-        return self._replace(all_s=0.0, renewing_s=0.0, renewals=0.0)
+        return self._replace(all_s=0.0, waited_s=0.0, renewing_s=0.0, renewals=0.0)
 
     def is_renewal_cheap(self) -> bool:
         return self.last_renewal_s < _CHEAP * self.all_s
@@ -94,11 +98,14 @@ class Record(NamedTuple):
 
         A potential that `sifts` drops the pairs beyond its cutoff before it works on any.
         """
-        share = min(self.renewing_s / self.all_s, 1.0)
+        whole_s = self.all_s + self.waited_s
+        share = min(self.renewing_s / whole_s, 1.0)
         if self.renewals < _RENEWALS_MIN and share > _RARE:
             return skin
         growth = (cutoff + skin * _SKIN_FACTORS) / (cutoff + skin)
-        work = 1 + (growth * growth * growth - 1) * (_GROWING_IF_SIFTED if sifts else _GROWING)
+        growing_s = self.all_s * (_GROWING_IF_SIFTED if sifts else _GROWING)
+        growing_s += self.waited_s * _GROWING_WAITS
+        work = 1 + (growth * growth * growth - 1) * (growing_s / whole_s)
         costs = work * (1 - share + share / _SKIN_FACTORS)
         return float(skin * _SKIN_FACTORS[costs.argmin()]) if costs.min() < 1 - _GAIN_MIN else skin
 
