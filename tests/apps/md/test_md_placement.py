@@ -11,6 +11,7 @@ from lockstep.apps.md import rendering
 from lockstep.apps.md.config import dividers, sizing
 from lockstep.apps.md.timestep import cuts, tree, tuning
 from lockstep.apps.md.timestep.division import SHAPE, Layout, Survey, bin_of
+from lockstep.apps.md.timestep.paces import Paces
 from lockstep.apps.md.timestep.space import Space
 from tests.apps.md import harness
 from tests.apps.md.test_md_timestep import bytes_of
@@ -80,6 +81,22 @@ def test_cuts_settle_on_nodes_of_unequal_speeds():
         costs = slowness[owners := counts_in(boxes, points).argmax(axis=0)]
         excesses.append(np.bincount(owners, costs).max() * 64 / costs.sum())
     assert max(excesses[4:]) < 1.1
+
+
+def test_a_slow_nodes_cost_stays_with_it_while_cores_come_and_go():
+    random, bisection = np.random.default_rng(0), cuts.Bisection(np.zeros((64, 3)), None)
+    points, slowness = random.normal(0.5, 0.1, (100_000, 3)), random.choice([1, 1.4, 2], 64)
+    paces, owners, excesses = Paces(64), np.arange(len(points)) % 64, []
+    for _ in range(8):
+        cores, own = random.integers(4, 8, 64), [points[owners == at] for at in range(64)]
+        found = [
+            (each[cuts.scattered(np.ones(len(each)), round(len(each) * slow))], len(each))
+            for each, slow in zip(own, slowness, strict=True)
+        ]
+        owners = counts_in(bisection.boxes(*paces.allot(found, cores), np.ones(3)), points)
+        owners = owners.argmax(axis=0)
+        excesses.append((np.bincount(owners) * slowness / cores).max() * (cores / slowness).sum())
+    assert max(excesses[3:]) < 1.15 * len(points)
 
 
 def test_noise_among_many_nodes_causes_few_cuts():

@@ -32,7 +32,7 @@ class Bisection:
         self._leaves: dict[int, int] = {}
 
     def boxes(
-        self, sample: Reals, cores: Sequence[int], lengths: Reals, whole: Reals = _WHOLE
+        self, sample: Reals, cores: Sequence[float], lengths: Reals, whole: Reals = _WHOLE
     ) -> Reals:
         """One for each number of `cores`. Each row of the `sample` costs the same."""
         boxes, rates, cells = np.zeros((len(cores), 6)), np.array(cores), self._cells

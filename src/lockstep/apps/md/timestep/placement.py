@@ -30,6 +30,7 @@ from lockstep.apps.md.timestep import (
 from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
+from lockstep.apps.md.timestep.paces import Paces
 from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.space import Space
@@ -80,7 +81,7 @@ class Placement:
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
         self._survey, self._survey_age = Survey(0, np.empty((3, 0))), _SURVEY_RENEWALS
         self._needs_survey = True
-        self._record = Record(np.zeros(len(self.crews)))
+        self._record, self._paces = Record(np.zeros(len(self.crews))), Paces(len(self.crews))
         self.times, self._listed_skin, self._renewal_s = Times(), 0.0, 0.0
         self.waited_s = 0.0
         """Since this rank has last begun or joined a step."""
@@ -270,15 +271,16 @@ class Placement:
         crew, post, (atoms, rows) = self.crew, self._post, self._owned()
         weights = cuts.weigh(atoms, rows, UNITS[self._system.units].spacing)
         cost = weights.sum(keepdims=True)
+        [weight] = crew.reduce(cost, np.add)
         if cost_s:
-            cost *= cost_s / max(*crew.reduce(cost, np.add), 1e-9)
+            cost *= cost_s / max(weight, 1e-9)
         wanted = max(_SAMPLE_MIN, _SAMPLE_PER_DOMAIN * len(self.crews))
         rows = rows[cuts.scattered(weights, round(wanted * cost[0] / self.reduce(cost)[0]))]
         samples, boxes = crew.gather(self.space.shares(atoms[rows, :3]).astype(np.float32)), None
         if not crew.worker:
-            if samples := post.gather_at_first(np.concatenate(samples)):
-                cores, sample = [each.bit_count() for each in post.seated], np.concatenate(samples)
-                boxes = self._bisection.boxes(sample, cores, self.space.lengths)
+            if found := post.gather_at_first((np.concatenate(samples), weight)):
+                cores = [each.bit_count() for each in post.seated]
+                boxes = self._bisection.boxes(*self._paces.allot(found, cores), self.space.lengths)
             boxes = post.gather(boxes)[0]
         return np.asarray(crew.tell(boxes))
 
