@@ -107,6 +107,10 @@ def until(condition):
     return eventually(condition, PATIENCE_S, every_s=0.02)
 
 
+def bytes_read(process):
+    return int(Path(f"/proc/{process}/io").read_text().split()[1])
+
+
 def flip(folder, needle):
     """Changes one byte wherever `needle` lies under `folder`."""
     hits = 0

@@ -1,10 +1,13 @@
 """A gang's state, which the pieces of many steps hand on, is written once on each holder."""
 
+import itertools
+import os
+
 import pytest
 
 from lockstep.protocol import vault as v
-from lockstep.protocol.gang import STATE
-from tests.vault.harness import copy_of, flip, key, noise
+from lockstep.protocol.gang import PACK, STATE
+from tests.vault.harness import bytes_read, copy_of, flip, key, noise
 from tests.waiting import eventually
 
 STATES = [noise(3_000_001, seed) for seed in (100, 101)]
@@ -62,3 +65,29 @@ def test_a_bad_state_spoils_its_pieces_and_is_written_again_for_the_next(lab, fa
             assert node.survey() == (set(), True)
     copy = save(*nodes, 1)
     assert [node.load(copy) for node in nodes] == [blocks(1)] * 2
+
+
+def test_a_folder_s_packs_are_read_back_in_turn_and_at_once_if_they_were_touched(lab):
+    nodes, packs = (lab.node(), lab.node()), {f"{PACK}{n}": noise(1 << 20, n) for n in range(16)}
+    blobs, steps = nodes[0].blobs(**packs), itertools.count()
+
+    def save_again():
+        name = key(next(steps), 0)
+        nodes[0].do(v.Write(name, blobs), v.Send(name, 1, nodes[1].member, blobs))
+        return copy_of(name, blobs)
+
+    def reads_of_a_step():
+        before = bytes_read(nodes[1].process.pid)
+        save_again()
+        return bytes_read(nodes[1].process.pid) - before
+
+    save_again()
+    eventually(lambda: reads_of_a_step() < 1 << 20)
+    flip(nodes[1].folder, packs[f"{PACK}3"][:16])
+    assert nodes[1].load(save_again()) == packs
+    for path, _ in files(nodes[1]):  # Rot leaves a file's time as it was.
+        was = path.stat()
+        path.write_bytes(bytes(was.st_size))
+        os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
+    good = {*packs.values()}
+    eventually(lambda: save_again() and {p.read_bytes() for p, _ in files(nodes[1])} == good)

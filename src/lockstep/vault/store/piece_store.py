@@ -15,7 +15,7 @@ import xxhash
 
 from lockstep.file_system import FileSystem
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk, Damaged, Manifest
-from lockstep.protocol.gang import STATE
+from lockstep.protocol.gang import PACK, STATE
 from lockstep.protocol.graph import Blob
 from lockstep.protocol.record import Key, RunRecord
 from lockstep.vault.rules import Urgency, group_of
@@ -27,6 +27,7 @@ from lockstep.vault.util import threads
 from lockstep.vault.util.files import uncache
 
 _APART_BYTES_MIN = 1 << 19
+_PACKS_BYTES_PER_S, _PACK_RESTS_S_MAX = 16 << 20, 3600.0  # The pace of reading them back.
 _REFERENCE = b"@"  # The form of an empty block. The real block's description follows.
 
 
@@ -90,10 +91,11 @@ class PieceStore(SegmentStore):
     ) -> None:
         super().__init__(fs, folder, make_folder, space, latest, node)
         self._naming = threads.lock()
-        self._sharing = threads.lock()  # For these five.
+        self._sharing = threads.lock()  # For these six.
         self._users: dict[Path, set[Key]] = {}  # The groups of segments that refer to each file.
         self._has_listed = False  # Also the files to which none does.
         self._good: set[Path] = set()  # This process wrote them, and no read has put them in doubt.
+        self._rests: dict[Path, tuple[float, float]] = {}  # Of packs: last known good, next read.
         self._blanks: list[Path] = []  # Files to write over, since fresh pages are slow.
         self._wanted = Counter[Path]()  # By slots.
 
@@ -106,7 +108,7 @@ class PieceStore(SegmentStore):
                 self._wanted.update(paths.values())
             stack.callback(self._let_go, paths.values())
             drafts = {
-                name: self._draft(path, manifest.blobs[name].nbytes, urgency, stack)
+                name: self._draft(name, path, manifest.blobs[name].nbytes, urgency, stack)
                 for name, path in paths.items()
             }
             blobs = {n: _reference(b) if n in paths else b for n, b in manifest.blobs.items()}
@@ -166,6 +168,7 @@ class PieceStore(SegmentStore):
         with self._sharing:
             for path in self._unneeded():
                 self._good.discard(path)
+                self._rests.pop(path, None)
                 with contextlib.suppress(FileNotFoundError):
                     self._fs.rename(path, blank := self._new_name())
                     blanks.append(blank)
@@ -224,10 +227,10 @@ class PieceStore(SegmentStore):
         }
 
     def _draft(
-        self, path: Path, nbytes: int, urgency: Urgency, stack: contextlib.ExitStack
+        self, name: str, path: Path, nbytes: int, urgency: Urgency, stack: contextlib.ExitStack
     ) -> _Draft | None:
         if path in self._good:
-            if self._is_intact(path):
+            if self._is_good_pack(path, nbytes) if name.startswith(PACK) else self._is_intact(path):
                 return None
             self._space.bad_copies += 1
         with self._sharing:
@@ -244,6 +247,22 @@ class PieceStore(SegmentStore):
                 elif size > nbytes:
                     file.truncate(nbytes)
         return draft
+
+    def _is_good_pack(self, path: Path, nbytes: int) -> bool:
+        """Every step refers to all packs of a working folder, so they are read back in turn.
+
+        One that has been written to, cut or removed is read at once.
+        """
+        now = threads.now()
+        good_at, due_at = self._rests.get(path, (now, now))
+        with contextlib.suppress(OSError):
+            if now < due_at and self._fs.age_s(path) > now - good_at:
+                return True
+        rests_s = min(len(self._good) * nbytes / _PACKS_BYTES_PER_S, _PACK_RESTS_S_MAX)
+        is_intact = self._is_intact(path)
+        with self._sharing:
+            self._rests[path] = now, now + is_intact * rests_s * threads.random().uniform(0.5, 1.5)
+        return is_intact
 
     def _is_intact(self, path: Path) -> bool:
         """On the disk, since the page cache would hide rot."""
