@@ -9,14 +9,18 @@ import pytest
 
 import lockstep
 from lockstep.client import access
+from lockstep.model.unfold import unfold
 from lockstep.output import ranks_files
-from lockstep.protocol.gang import SHELF_VARIABLE
+from lockstep.protocol.gang import INDEX, SHELF_VARIABLE
+from lockstep.protocol.graph import Side
+from lockstep.protocol.saved_folder import FOLDER, digest_of
 from lockstep.worker.gang.files import holding, versions
 from tests.cluster import rig
 from tests.gang.folders import contents_of
 from tests.gang.programs import compiled, gang, values
 from tests.gang.test_files_of_ranks import run_locally
 from tests.gang.test_files_of_unsaved_steps import append, start
+from tests.vault.harness import bytes_read
 
 WRITERS = {
     "C, closed": "(file := fopen()), libc.fputs(LINE, file), libc.fclose(file)",
@@ -117,6 +121,35 @@ def test_a_step_reads_only_changed_files_and_saves_only_new_chunks(folders, monk
     new = [data for name, data in folders.pieces[1][0].items() if name not in folders.pieces[0][0]]
     assert sum(map(len, new)) < holding.PACK_BYTES
     assert (folders.out / "files/1.changes").stat().st_size < 100
+
+
+def test_a_client_reads_a_growing_file_again_only_if_somebody_has_touched_it(folders):
+    start(folders, 0), append(folders, dump="1" * 5_000_000)
+    client, written = ranks_files.RanksFiles(folders.out), folders.out / "written/dump"
+    folders.fetch(client), append(folders, dump="2"), folders.fetch(client)
+    append(folders, dump="3")
+    before = bytes_read("thread-self")
+    folders.fetch(client)
+    assert bytes_read("thread-self") - before < 6_000_000  # The test reads it once.
+    was = written.stat()
+    folders.folders[0]._tree.await_tick()
+    with written.open("r+") as file:
+        file.write("0")
+    os.utime(written, ns=(was.st_atime_ns, was.st_mtime_ns))
+    append(folders, dump="4")
+    assert folders.fetch(client) == {"dump": b"1" * 5_000_000 + b"234"}
+
+
+def test_a_partition_that_has_written_nothing_gives_all_without_waiting_for_others():
+    program = lockstep.Program(
+        simulate=lockstep.Gang(print), analyse=lambda step: None, partitions=2, steps=1
+    )
+    graph = unfold(program, Side.ANALYSIS, 0, 1, {INDEX: None})
+    waiting = {each.slot for each in graph.imports}
+    for task in graph.tasks:
+        if waiting.intersection(task.inputs):
+            waiting.update(range(task.output, task.output + task.outputs))
+    assert graph.exports and waiting.isdisjoint(each.slot for each in graph.exports)
 
 
 def test_a_write_through_a_mapping_is_saved(folders):
@@ -227,7 +260,9 @@ def test_a_fetch_mends_what_verify_finds_and_keeps_a_user_s_edit(folders):
 
 def test_no_file_is_written_through_a_link(folders, tmp_path):
     path = start(folders, 0, nodes=(0, 1))
-    (outside := tmp_path / "outside").mkdir()
+    places = (tmp_path / f"outside-{number}" for number in range(100))
+    # Of a link and a folder, the one with the higher digest gets the name.
+    (outside := next(e for e in places if digest_of(os.fsencode(e)) > FOLDER.digest)).mkdir()
     (path / "a").symlink_to(outside)
     (folders.paths[1] / "a").mkdir(), (folders.paths[1] / "a/file").write_text("1")
     folders.end_step()

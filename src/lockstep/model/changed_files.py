@@ -42,6 +42,8 @@ class _Verdict(NamedTuple):
 
 
 _Verdicts = dict[bytes, _Verdict]
+_Claims = tuple[int, set[bytes], bytes]
+"""A partition, the names that it has changed in this step, and all its claims, still packed."""
 _NO_CLAIM = Claim(-2, b"", False)
 
 
@@ -58,13 +60,16 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
         return step._reduce(step._next_label("the ranks' files"), operator.add, block)
 
     changes = given(CHANGES) if CHANGES in piece else None
-    files = {n: given(n) for n in sorted(piece) if n.startswith(FOLDER) and CHANGES in piece}
     [claims] = recorder.call("files", claims_in, (step.partition, changes))
     [verdicts] = recorder.call("files", settle, (joined(claims),))
     verdicts = step._broadcast(step._next_label("the ranks' files"), verdicts)
-    arguments = step.partition, changes, files, verdicts
-    heads, data = recorder.call("files", _share_of, arguments, outputs=2)
-    [own] = recorder.call("files", _with_data, (heads, step.store(data)))
+    if changes is None:  # It waits for no other partition, so the result needs no round trip.
+        own, step._stored = claims, step._stored or {}
+    else:
+        files = {name: given(name) for name in sorted(piece) if name.startswith(FOLDER)}
+        arguments = step.partition, changes, files, verdicts
+        heads, data = recorder.call("files", _share_of, arguments, outputs=2)
+        [own] = recorder.call("files", _with_data, (heads, step.store(data)))
     [values] = recorder.call("files", _as_values, (joined(own), verdicts))
     if step.partition == 0:
         step._published.append((None, values))
@@ -72,23 +77,24 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
         task.builtin = True
 
 
-def claims_in(partition: int, packed: Any) -> list[tuple[bytes, _Claimant]]:
+def claims_in(partition: int, packed: Any) -> list[_Claims]:
     if packed is None:
         return []
     own = msgspec.msgpack.decode(packed, type=Claims)
-    changed = {each.name for each in own.changes}
-    claims = dict.fromkeys(changed, _NO_CLAIM) | own.claims
-    return [(n, _Claimant(partition, claim, n in changed)) for n, claim in sorted(claims.items())]
+    return [(partition, {each.name for each in own.changes}, bytes(own.claims))]
 
 
-def settle(claims: list[tuple[bytes, _Claimant]]) -> _Verdicts:
+def settle(everyone: list[_Claims]) -> _Verdicts:
     by_name = defaultdict[bytes, list[_Claimant]](list)
-    for name, claimant in claims:
-        by_name[name].append(claimant)
+    touched = {name for _, changed, _ in everyone for name in changed}
+    for partition, changed, packed in everyone if touched and everyone[1:] else ():
+        claims = msgspec.msgpack.decode(packed, type=dict[bytes, Claim])
+        for name in changed.union(filter(touched.__contains__, claims)):
+            by_name[name].append(_Claimant(partition, claims.get(name, _NO_CLAIM), name in changed))
     return {
         name: _verdict_on([each for each in all_ if each.claim != _NO_CLAIM] or all_[:1])
-        for name, all_ in by_name.items()
-        if all_[1:] and any(each.has_changed for each in all_)
+        for name, all_ in sorted(by_name.items())
+        if all_[1:]
     }
 
 

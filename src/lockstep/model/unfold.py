@@ -110,7 +110,7 @@ def _add_written(recorder: Builder, step: AnalysisStep) -> Any:
     is_large, small = recorder.call("store", storing.choose, arguments, outputs=2)
     for name, block in {"": is_large, **blocks}.items():
         recorder.graph.kept[WRITTEN + name] = block.slot
-    return small
+    return small if blocks else {}  # Then its tally need not wait for the total.
 
 
 def _conclude(

@@ -8,6 +8,7 @@ import json
 import logging
 import os
 import shutil
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path, PurePath
 
@@ -17,7 +18,7 @@ from msgspec import Struct
 from lockstep import durable
 from lockstep.errors import check_format
 from lockstep.output import folder, left_step, recipes
-from lockstep.output.recipes import Recipe
+from lockstep.output.recipes import Checksum, Recipe
 from lockstep.protocol.file_changes import with_suffix
 
 log = logging.getLogger(__name__)
@@ -40,6 +41,7 @@ class RanksFiles:
     def __init__(self, out: Path) -> None:
         self._out, self._folder, self._progress = out, out / folder.WRITTEN, _read_progress(out)
         self._has_looked = self._has_displaced = False
+        self._checksums = defaultdict[str, Checksum](Checksum)  # Of the files that grow.
 
     def catch_up(self, again: bool = False) -> None:
         """With results.jsonl. `again` is for when that has changed other than at its end."""
@@ -133,6 +135,7 @@ class RanksFiles:
             elif not any(path.iterdir()):
                 path.rmdir()
         progress.stamps.pop(name, None)
+        self._checksums.pop(name, None)
         if link is None:
             progress.names.discard(name)
 
@@ -162,7 +165,8 @@ class RanksFiles:
         is_ours = is_file and name in progress.names
         if not (is_file and recipe.fits(path)):
             base = base if builds_on_folder or recipe.base != name else None
-            if not (is_ours and base == path and recipe.add_to(path)):
+            if not (is_ours and base == path and recipe.add_to(path, self._checksums[name])):
+                self._checksums.pop(name, None)
                 progress.stamps |= {name: _stamp(path) or []} if is_ours else {}
                 is_hopeless = builds_on_folder and name in progress.lacking
                 if is_hopeless and not (base or recipe.may_be_whole):

@@ -30,6 +30,30 @@ class _Part(NamedTuple):
                     yield at, source.read(min(_READ_BYTES, start + nbytes - at))
 
 
+class Checksum:
+    """Of one file. It reads only what was added since, unless anybody else has touched the file."""
+
+    def __init__(self) -> None:
+        self._state, self._nbytes = xxhash.xxh3_128(), 0
+        self._stamp: tuple[int, ...] = ()
+
+    def before_change(self, fd: int, first: int) -> None:
+        """No byte before that offset will change."""
+        if first < self._nbytes or self._stamp != _stamp_of(fd):
+            self._state, self._nbytes = xxhash.xxh3_128(), 0
+
+    def digest(self, fd: int) -> bytes:
+        self._stamp = _stamp_of(fd)
+        while data := os.pread(fd, _READ_BYTES, self._nbytes):
+            self._state.update(data)
+            self._nbytes += len(data)
+        return self._state.digest()
+
+
+def _stamp_of(fd: int) -> tuple[int, ...]:
+    return (found := os.fstat(fd)).st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+
+
 class Recipe(NamedTuple):
     base: str | None  # The name whose earlier bytes it needs, if any.
     parts: list[_Part]
@@ -45,11 +69,8 @@ class Recipe(NamedTuple):
     def fits(self, path: Path) -> bool:
         if path.stat().st_size != self.change.nbytes:
             return False
-        state = xxhash.xxh3_128()
         with path.open("rb", buffering=0) as file:
-            while data := file.read(_READ_BYTES):
-                state.update(data)
-        return state.digest() == self.change.digest
+            return Checksum().digest(file.fileno()) == self.change.digest
 
     def make(self, draft: Path, base: Path | None) -> bool:
         """Returns whether it has come out right."""
@@ -64,7 +85,7 @@ class Recipe(NamedTuple):
                     file.write(data)
         return self.fits(draft)
 
-    def add_to(self, path: Path) -> bool:
+    def add_to(self, path: Path, checksum: Checksum) -> bool:
         """In place, so that a growing file is not copied. If that fails, it stays as it was."""
         sizes = [had := path.stat().st_size, *(part.change.nbytes for part in self.parts)]
         spans = (span for part in self.parts for span in part.change.spans)
@@ -73,11 +94,12 @@ class Recipe(NamedTuple):
             return False
         with path.open("rb+") as file:
             olds = [(at, os.pread(file.fileno(), nbytes, at)) for at, nbytes in overwritten]
+            checksum.before_change(file.fileno(), min([had, *(at for at, _ in overwritten)]))
             for at, data in (span for part in self.parts for span in part.spans()):
                 file.seek(at)
                 file.write(data)
             file.truncate(self.change.nbytes)
-            if self.fits(path):
+            if checksum.digest(file.fileno()) == self.change.digest:
                 return True
             file.truncate(had)
             for at, data in olds:

@@ -61,9 +61,9 @@ class Changes(Struct, frozen=True, array_like=True):
 
 
 class Claims(Struct, frozen=True, array_like=True):
-    """`Changes`, for a reader that needs no data."""
+    """`Changes`, for a reader that needs no data, and only passes the claims on."""
 
-    claims: dict[bytes, Claim]
+    claims: msgspec.Raw
     changes: list[Change]
 
 
