@@ -59,6 +59,49 @@ def test_confined_ranks_share_a_window(hosts, tmp_path, mpi):
     assert values(hosts.submit(path)) == [[7] * 6]
 
 
+def test_ranks_on_other_hosts_add_to_a_window_and_read_it(hosts, tmp_path, mpi):
+    body = """MPI_Win window; double *sum;
+    MPI_Win_allocate(8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &sum, &window);
+    *sum = 0, x = rank + 1, MPI_Win_fence(0, window);
+    MPI_Accumulate(&x, 1, MPI_DOUBLE, 0, 0, 1, MPI_DOUBLE, MPI_SUM, window);
+    MPI_Win_fence(MPI_MODE_NOSUCCEED, window), MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+    MPI_Get(&x, 1, MPI_DOUBLE, 0, 0, 1, MPI_DOUBLE, window);
+    MPI_Win_unlock(0, window), MPI_Win_free(&window);"""
+    path = compiled(tmp_path, body + STEPS, mpi, ranks=3, steps=1)
+    assert values(hosts.submit(path)) == [[6] * 3]
+
+
+def test_a_send_to_another_host_waits_for_no_receipt(hosts, tmp_path):
+    body = """static char data[4000]; MPI_Request sent; int is_done = 1;
+    if (rank == 0) MPI_Send(0, 0, MPI_INT, 2, 0, MPI_COMM_WORLD);
+    if (rank == 2) MPI_Recv(0, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (double at = MPI_Wtime(); MPI_Wtime() < at + 0.2 * (1 + rank);) continue;
+    if (rank == 2) MPI_Recv(data, 4000, MPI_CHAR, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (rank == 0) {
+        MPI_Isend(data, 4000, MPI_CHAR, 2, 0, MPI_COMM_WORLD, &sent);
+        for (int n = 0; n < 10; n++) MPI_Test(&sent, &is_done, MPI_STATUS_IGNORE);
+        MPI_Wait(&sent, MPI_STATUS_IGNORE);
+    }
+    x = is_done;"""
+    path = compiled(tmp_path, body + STEPS, sys.prefix, ranks=3, steps=1)
+    assert values(hosts.submit(path, nodes_min=3)) == [[1] * 3]
+
+
+def test_a_broadcast_does_not_pass_through_all_ranks_in_turn(hosts, tmp_path, mpi):
+    """Rank 7 takes part only once rank 8 has it all. `read_data` makes one for each 1,024 atoms."""
+    body = """static char data[70000]; MPI_Request request; int is_told = rank != 7;
+    for (double at = MPI_Wtime(); !is_told && MPI_Wtime() < at + 30;)
+        MPI_Iprobe(8, 0, MPI_COMM_WORLD, &is_told, MPI_STATUS_IGNORE);
+    MPI_Ibcast(data, 70000, MPI_CHAR, 0, MPI_COMM_WORLD, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE), x = is_told;
+    if (rank == 8) MPI_Send(0, 0, MPI_INT, 7, 0, MPI_COMM_WORLD);
+    if (rank == 7) MPI_Recv(0, 0, MPI_INT, 8, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);"""
+    path = compiled(tmp_path, body + STEPS, mpi, ranks=9, steps=1)
+    assert values(hosts.submit(path)) == [[1] * 9]
+
+
 def test_a_name_cannot_be_published(hosts, tmp_path, mpi):
     body = 'MPI_Publish_name("service", MPI_INFO_NULL, "port");'
     with pytest.raises(lockstep.RunFailed, match=r"cannot call .*MPI_Publish_name"):

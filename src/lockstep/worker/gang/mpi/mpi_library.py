@@ -33,6 +33,11 @@ _ALWAYS = {
     "MPICH_ALLREDUCE_NO_SMP": "1",  # Cray's.
     "MPICH_REDUCE_NO_SMP": "1",
     "MPICH_SHARED_MEM_COLL_OPT": "0",
+    # A script's ranks make these calls, which by default pass long messages around a ring of all.
+    "MPIR_CVAR_IBCAST_INTRA_ALGORITHM": "sched_binomial",
+    "MPIR_CVAR_IALLGATHER_INTRA_ALGORITHM": "sched_brucks",
+    "MPIR_CVAR_IALLGATHERV_INTRA_ALGORITHM": "sched_brucks",
+    "OMPI_MCA_coll_libnbc_ibcast_algorithm": "binomial",
     # A waiting rank calls sched_yield, which passes the baton.
     "MPIR_CVAR_CH4_PROGRESS_THROTTLE": "1",
     "MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT": "512",
@@ -43,6 +48,11 @@ _OF_MPICH_3_3 = {  # It stops reading its settings at a value that it does not k
     name: value.replace("none", "0").removeprefix("sched_")
     for name, value in _ALWAYS.items()
     if name.startswith("MPIR_CVAR_")
+}
+
+_NO_RECEIPTS = {  # With these on, each send of over 128 bytes waits for a whole round trip.
+    "MPIR_CVAR_CH4_OFI_ENABLE_RMA": "0",  # Windows then work by messages, as TCP makes them anyway.
+    "MPIR_CVAR_CH4_OFI_ENABLE_ATOMICS": "0",
 }
 
 _NO_SINGLE_COPY = {
@@ -69,6 +79,7 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
+            chosen |= _NO_RECEIPTS
             chosen |= ports.variables_for(allowed) if (allowed := port_range()) else {}
         if interface != "lo":  # For a build that has only UCX, as Debian's.
             chosen |= {"UCX_TLS": "self,sm,tcp", "UCX_NET_DEVICES": interface}
