@@ -12,7 +12,7 @@ from PIL import Image
 
 import lockstep
 from lockstep.apps.analysis import AnalysisSettings
-from lockstep.apps.analysis.render import frame, png
+from lockstep.apps.analysis.render import far_blockers, frame, png, tracer
 from lockstep.apps.analysis.render.camera import aim
 from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.analysis.settings import Distances
@@ -196,3 +196,44 @@ def test_the_bands_of_a_large_frame_stay_with_partitions_all_over_the_box(monkey
     keepers = Counter(each.partition for each in parts if isinstance(each, Extent))
     assert not result.files and keepers.total() > 40
     assert len(keepers) >= 30 and max(keepers.values()) == 2
+
+
+@pytest.mark.parametrize(
+    ("scene", "settings"),
+    [
+        (liquid, {}),
+        (lambda side: liquid(side, density=0.2), {"camera": {"field_of_view": 90}, "samples": 1}),
+        (lambda side: droplets(side, count=3), {"radius": [0.1, 1.5], "occlusion_distance": 20}),
+        (lambda side: liquid(side, density=0.5), {"radius": 2.4, "occlusion_distance": 4}),
+        (lambda side: np.indices((11,) * 3).reshape(3, -1).T * 2.0, {"camera": ALONG_AN_AXIS}),
+    ],
+)
+def test_sparing_rays_the_far_blockers_changes_no_pixel(scene, settings, monkeypatch):
+    system, rooms, make_room = system_of(22, names=("1", "2")), [], far_blockers.make_room
+    table = {"occlusion_distance": 12, "width": 400, "height": 300} | settings
+    monkeypatch.setattr(
+        far_blockers, "make_room", lambda n: rooms.append(make_room(n)) or rooms[-1]
+    )
+    frames = {}
+    for near in (10**9, 128, 2):
+        monkeypatch.setattr(far_blockers, "NEAR", near)
+        frames[near] = analyse(system, scene(22), **table)["frame"]
+        assert near == 128 or rooms[-1].shells.any() == (near == 2)
+    assert frames[2] == frames[128] == frames[10**9]
+
+
+def test_long_shadows_make_more_tasks_that_share_their_scene(monkeypatch):
+    system, scenes, counts = system_of(22, atoms=9000), [], []
+    nothing = np.empty((0, 3), np.uint32)
+
+    def trace(spheres, camera, look, cuts):
+        scenes.append(spheres.tobytes())
+        return [nothing] * (len(cuts) - 1)
+
+    monkeypatch.setattr(tracer, "trace", trace)
+    for distance in (1, 20):
+        analyse(system, liquid(22), width=1000, height=1000, occlusion_distance=distance)
+        counts.append((len(scenes) - 1, len({*scenes}) - 1))  # Without that of the warm-up.
+        scenes.clear()
+    (few, own), (many, shared) = counts
+    assert many > 3 * few and own == few > 1 == shared

@@ -12,6 +12,7 @@ import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
 from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
 from numba import types
 from numba.core import cgutils
@@ -30,6 +31,12 @@ _EVENS = (0, 8, 2, 10, 4, 12, 6, 14)
 _SET_BITS = b"".join(
     bytes(bit for bit in range(8) if byte >> bit & 1).ljust(8, b"\0") for byte in range(256)
 )
+
+
+def aligned(count: int, dtype: Any) -> Any:
+    """An unfilled array that begins a cache line."""
+    room = np.empty(count + _LINE_BYTES, dtype)
+    return room[-room.ctypes.data % _LINE_BYTES // room.itemsize :][:count]
 
 
 class _Lanes(types.Type):  # type: ignore[misc]
@@ -284,6 +291,23 @@ def store_at(array: Any, row: int, column: int, lanes: Any) -> None:
 
 def _shuffle(builder: Any, one: Any, other: Any, places: Sequence[int]) -> Any:
     return builder.shuffle_vector(one, other, ir.VectorType(_INT32, len(places))([*places]))
+
+
+@_loading
+def largest_of_rows(builder: Any, array: Any) -> Any:
+    """The largest number in each of sixteen rows of sixteen floats."""
+    vector = _VECTORS[types.float32]
+    places = (_address(builder, array, _INT64(row * FLOATS), vector) for row in range(FLOATS))
+    rows = [builder.load(each, align=4) for each in places]
+    while step := len(rows) // 2:
+        low = [n & ~step | FLOATS * bool(n & step) for n in range(FLOATS)]
+        rows = [
+            _larger(
+                builder, *(_shuffle(builder, *two, [n | half for n in low]) for half in (0, step))
+            )
+            for two in zip(rows[:step], rows[step:], strict=True)
+        ]
+    return rows[0]
 
 
 def _interleave(builder: Any, one: Any, other: Any) -> list[Any]:

@@ -39,6 +39,7 @@ STORED_FROM_PIXELS = 1 << 24
 _GOLDEN = 0.6180339887
 _BAND_PIXELS = 1 << 17
 _ATOM_S, _PIXEL_S = 8e-8, 1.6e-7  # Typical costs. The graph must not depend on real timings.
+_BLOCKER_S = 6e-11  # More for a pixel, for each atom that is near enough to shade it.
 _STRAY = 0.25  # Of its length: how far atoms are drawn beyond a box that was not fitted to them.
 
 
@@ -121,7 +122,7 @@ class Renderer:
         """
         reach = _Reach(self._drawn, 0 if self._is_placed else _STRAY)
         areas = _screen_areas(self.camera, system, reach)
-        tiles = self._declare_tiles(step, areas[step.partition], atoms, halo, sticks)
+        tiles = self._declare_tiles(step, system, areas[step.partition], atoms, halo, sticks)
         box = drawn_box(system) if self._outline else None
         teams = _teams(self.camera, system, reach, self._band_rows, self._name)
         top, bottom = areas[step.partition, :, 1].tolist()
@@ -149,13 +150,14 @@ class Renderer:
         has_alpha = self.look.background == TRANSPARENT
         return join_bands(finished, self.camera.width, self.camera.height + rows, has_alpha)
 
-    def cut(self, positions: Array, area: Array) -> list[int]:
+    def cut(self, positions: Array, area: Array, crowd: float = 0) -> list[int]:
         """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips.
 
         The positions are those of its piece, and only a guess if that is not its cell's.
+        A `crowd` of so many atoms may shade each.
         """
         camera, (top, bottom) = self.camera, area[:, 1].tolist()
-        if (count := self._count_strips(len(positions), area)) < 2:
+        if (count := self._count_strips(len(positions), area, crowd)) < 2:
             return [top, bottom] * count
         sample = positions[:: len(positions) // 4096 + 1]
         rows = camera.project(camera.transform(sample))[:, 1]
@@ -169,30 +171,48 @@ class Renderer:
         bands = [band for band in self.bands if band.top < bottom and band.bottom > top]
         return bands, [top, *(band.top for band in bands[1:]), bottom]
 
-    def _count_strips(self, atoms: int, area: Array) -> int:
-        camera, ((left, top), (right, bottom)) = self.camera, area.tolist()
+    def _count_strips(self, atoms: int, area: Array, crowd: float) -> int:
+        (left, top), (right, bottom) = area.tolist()
         if top == bottom or (self._is_placed and not atoms):
             return 0
-        scale = camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
         pixels = (right - left) * (bottom - top)
-        discs = atoms * math.pi * (max(self._radii) * scale + 0.5) ** 2
-        cost_s: float = atoms * _ATOM_S + min(discs, pixels) * _PIXEL_S
+        discs = atoms * math.pi * (max(self._radii) * self._scale + 0.5) ** 2
+        cost_s: float = atoms * _ATOM_S + min(discs, pixels) * (_PIXEL_S + crowd * _BLOCKER_S)
         return max(round(cost_s / TASK_S), 1)
 
+    @property
+    def _scale(self) -> float:
+        """Pixels for a unit of length, in the middle of the box."""
+        camera = self.camera
+        return camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
+
     def _declare_tiles(
-        self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any, sticks: Any
+        self,
+        step: lockstep.AnalysisStep,
+        system: System,
+        area: Array,
+        atoms: list[Any],
+        halo: Any,
+        sticks: Any,
     ) -> dict[Band, list[Any]]:
-        count = self._count_strips(step.rows_at_most(snapshot.POSITIONS), area)
+        most, reach = step.rows_at_most(snapshot.POSITIONS), self.look.occlusion_distance
+        sides = np.diff(system.bounds(step.partition), axis=0)[0, : system.dimensions]
+        crowd = min(most * math.prod((1.5 * reach / sides).tolist()), system.atoms)
+        count = self._count_strips(most, area, crowd)
         cuts = area[:, 1].tolist() * count
         if count > 1:  # To read the positions spoils the graph for later steps.
-            cuts = self.cut(step.snapshot(snapshot.POSITIONS).value, area)
+            cuts = self.cut(step.snapshot(snapshot.POSITIONS).value, area, crowd)
         if not (strips := list(itertools.pairwise(cuts))):
             return {}
-        scenes = stage.options(outputs=len(strips))(
-            *atoms, halo, self._radii, self.camera, self.look, strips, *sticks
+        # Strips that are thinner than the shadows share a scene, which then travels only once.
+        share = int(2 * reach * self._scale * len(strips) / (cuts[-1] - cuts[0])) + 1
+        stretches = list(itertools.pairwise([*cuts[:-1:share], cuts[-1]]))
+        scenes = stage.options(outputs=len(stretches))(
+            *atoms, halo, self._radii, self.camera, self.look, stretches, *sticks
         )
         tiles: dict[Band, list[Any]] = {}
-        for scene, (top, bottom) in zip(scenes, strips, strict=True):
+        for at, (top, bottom) in enumerate(strips):
+            scene = scenes[at // share]
             bands, rows = self.bands_of(top, bottom)
             parts = render.options(outputs=len(bands))(scene, self.camera, self.look, rows)
             for band, part in zip(bands, parts, strict=True):

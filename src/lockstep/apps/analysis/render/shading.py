@@ -25,7 +25,12 @@ def _unit(*vector: Any) -> tuple[np.float32, ...]:
 _LAMP = _unit(-0.45, -0.65, -0.6)  # Above the viewer's left shoulder.
 _GLINT = _unit(_LAMP[0], _LAMP[1], _LAMP[2] - 1)
 _AMBIENT, _DIFFUSE, _SPECULAR = F(0.58), F(0.6), F(0.42)
-_CONE = 0.5  # Radians.
+CONE = 0.5  # Radians.
+RIM, BLUR = 0.6, 0.1
+"""How much a sphere blocks of a ray that grazes it, and what its cone's sine is widened by."""
+
+Vector = tuple[np.float32, np.float32, np.float32]
+Lanes = tuple[Array, Array, Array]
 
 
 def _rays() -> Array:
@@ -86,11 +91,8 @@ def gather_blockers(lighting: Lighting, cells: Cells, spheres: Array, sphere: in
 
 
 @inlined
-def illuminate(
-    lighting: Lighting, count: int, point: tuple[F, F, F], nx: F, ny: F, nz: F
-) -> tuple[np.float32, np.float32]:
-    """The diffuse light and the highlight, at a point with this normal, from the lit centre."""
-    rays, blockers, cones = lighting.rays, lighting.blockers, lighting.cones
+def rays_from(lighting: Lighting, normal: Vector) -> Lanes:
+    rays, (nx, ny, nz) = lighting.rays, normal
     # The surface's frame turns smoothly everywhere but on the side that faces away.
     bend = F(1) / max(F(1) - nz, F(0.01))
     twist = -nx * ny * bend
@@ -99,33 +101,61 @@ def illuminate(
     rx = a * (F(1) - nx * nx * bend) + b * twist + c * nx + lamp * _LAMP[0]
     ry = a * twist + b * (F(1) - ny * ny * bend) + c * ny + lamp * _LAMP[1]
     rz = a * nx + b * ny + c * nz + lamp * _LAMP[2]
+    return rx, ry, rz
 
-    found, listed = lighting.found, 0
+
+@inlined
+def cones_of(blockers: Array, start: int, point: Vector, normal: Vector) -> tuple[Array, ...]:
+    """Of sixteen blockers: how far each rises above the horizon, and its cone for `cover`."""
+    x = simd.load_at(blockers, 0, start) - point[0]
+    y = simd.load_at(blockers, 1, start) - point[1]
+    z = simd.load_at(blockers, 2, start) - point[2]
+    size = simd.load_at(blockers, 3, start)
+    height = x * normal[0] + y * normal[1] + z * normal[2] + size
+    inverse = 1 / simd.sqrt(x * x + y * y + z * z + 1e-30)
+    sine = simd.minimum(size * inverse, 1)
+    sharpness = (1 / CONE) / (sine + BLUR)
+    scale = inverse * sharpness
+    return height, x * scale, y * scale, z * scale, RIM - simd.sqrt(1 - sine * sine) * sharpness
+
+
+@inlined
+def cover(ray: Any, cone: Any, opacity: Any) -> Any:
+    """Of many rays by one blocker, or of one ray by many."""
+    x, y, z, offset = cone
+    return simd.minimum(ray[0] * x + ray[1] * y + ray[2] * z + offset, opacity)
+
+
+@inlined
+def block(lighting: Lighting, count: int, point: Vector, normal: Vector, rays: Lanes) -> Any:
+    """How much the first so many blockers take of each ray. The point is from the lit centre."""
+    blockers, cones, found, listed = lighting.blockers, lighting.cones, lighting.found, 0
     for start in range(0, count, simd.FLOATS):
-        x = simd.load_at(blockers, 0, start) - point[0]
-        y = simd.load_at(blockers, 1, start) - point[1]
-        z = simd.load_at(blockers, 2, start) - point[2]
-        size = simd.load_at(blockers, 3, start)
-        above = simd.less_bits(0, x * nx + y * ny + z * nz + size)
-        above &= (1 << min(count - start, simd.FLOATS)) - 1
-        inverse = 1 / simd.sqrt(x * x + y * y + z * z + 1e-30)
-        sine = simd.minimum(size * inverse, 1)
-        sharpness = (1 / _CONE) / (sine + 0.1)
-        simd.store_at(cones, 0, start, x * (inverse * sharpness))
-        simd.store_at(cones, 1, start, y * (inverse * sharpness))
-        simd.store_at(cones, 2, start, z * (inverse * sharpness))
-        simd.store_at(cones, 3, start, 0.6 - simd.sqrt(1 - sine * sine) * sharpness)
+        height, x, y, z, offset = cones_of(blockers, start, point, normal)
+        above = simd.less_bits(0, height) & (1 << min(count - start, simd.FLOATS)) - 1
+        simd.store_at(cones, 0, start, x)
+        simd.store_at(cones, 1, start, y)
+        simd.store_at(cones, 2, start, z)
+        simd.store_at(cones, 3, start, offset)
         listed = simd.append_bits(found, listed, above, start)
         listed = simd.append_bits(found, listed, above >> 8, start + 8)
 
     blocked = simd.floats(0)  # A maximum, which unlike a sum does not depend on the order.
     for index in range(listed):
         at = found[index]
-        covered = rx * cones[0, at] + ry * cones[1, at] + rz * cones[2, at] + cones[3, at]
-        blocked = simd.maximum(blocked, simd.minimum(covered, blockers[4, at]))
+        cone = cones[0, at], cones[1, at], cones[2, at], cones[3, at]
+        blocked = simd.maximum(blocked, cover(rays, cone, blockers[4, at]))
+    return blocked
 
+
+@inlined
+def illuminate(
+    lighting: Lighting, normal: Vector, rays: Lanes, blocked: Array
+) -> tuple[np.float32, np.float32]:
+    """The diffuse light and the highlight."""
+    nx, ny, nz = normal
     # The sky is brighter overhead, which rounds off even the unlit side.
-    sky = simd.total((1 - blocked) * simd.load_at(rays, 3, 0) * (1 - ry * 0.3))
+    sky = simd.total((1 - blocked) * simd.load_at(lighting.rays, 3, 0) * (1 - rays[1] * 0.3))
     lit = F(1) - simd.lane(blocked, 0)
     facing = max(nx * _LAMP[0] + ny * _LAMP[1] + nz * _LAMP[2], F(0))
     glint = max(nx * _GLINT[0] + ny * _GLINT[1] + nz * _GLINT[2], F(0.5))

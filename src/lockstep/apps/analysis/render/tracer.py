@@ -2,7 +2,7 @@
 
 Spheres are sorted near to far into squares of the screen. In a square, camera rays travel in
 packets of 4 x 4 pixels, and a packet that is already covered skips the spheres behind it. What
-remains visible is lit once for each pixel and sphere.
+remains visible is lit afterwards, sphere by sphere, and once for each of its pixels.
 
 The halo's spheres block rays like any other but are not drawn, because their owners draw them.
 So a partition inside a liquid finds itself hidden, and lights almost nothing.
@@ -15,18 +15,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-import lockstep
 from lockstep.apps.analysis.cells import Cells, counting_sort, sort_into_cells
+from lockstep.apps.analysis.render import far_blockers
 from lockstep.apps.analysis.render.camera import Camera
 from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.analysis.render.shading import (
     GIRTH,
     F,
     Lighting,
+    block,
     gather_blockers,
     illuminate,
     is_stick,
     make_lighting,
+    rays_from,
 )
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed, unsigned
@@ -42,6 +44,9 @@ _PACKET = 4
 _ACROSS = SQUARE // _PACKET
 _FIRST_COLUMN = sum(1 << _ACROSS * row for row in range(_ACROSS))  # As bits of packets.
 _DEPTH_BUCKETS = 1024
+_SPHERE, _COLUMN, _ROW, _FIRST, _MASKS = range(5)
+"""A patch is what shows of a sphere in a packet. It has the place of its first fragment, and bits
+for those pixels, and then for each sample."""
 _LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), _PACKET)[::-1], F)
 
 
@@ -75,7 +80,6 @@ class _Square(NamedTuple):
     depth: Array
     nearest: Array  # For each ray, its sphere's place in the square's list.
     furthest: Array
-    masks: Array
     seen: Array  # For each place in the list, whether any ray ended there.
 
 
@@ -123,19 +127,23 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
 
     rays = np.empty((2, _ACROSS**2, look.samples * simd.FLOATS), F)
     seen = np.empty(np.diff(starts).max(), np.bool_)
-    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), np.empty(simd.FLOATS, int), seen)
-    lighting = make_lighting(look.occlusion_distance, len(spheres))
-    scene = (spheres, boxes, cells, lens, square, lighting)
-    room = np.empty((columns * SQUARE**2 * look.samples, 3), np.uint32)
-    tiles = []
+    square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), seen)
+    room = np.empty((columns * SQUARE**2 * look.samples, _MASKS + 1 + look.samples), np.int32)
+    found, ends = [], [0]
     for first, last in itertools.pairwise(cuts):
-        found = []
+        end = ends[-1]
         for row in range(first // SQUARE, -(-last // SQUARE)):
-            listed = starts[(row - rows.start) * columns :]
-            found.append(room[: _trace_row(*scene, members, listed, row * SQUARE, room)].copy())
-        tile = lockstep.empty((sum(map(len, found)), 3), np.uint32)
-        tiles.append(np.concatenate(found, out=tile))
-    return tiles
+            listed = members, starts[(row - rows.start) * columns :]
+            count, end = _trace_row(spheres, boxes, lens, square, *listed, row * SQUARE, room, end)
+            found.append(room[:count].copy())
+        ends.append(end)
+
+    patches, fragments = np.concatenate(found), np.empty((ends[-1], 3), np.uint32)
+    by_sphere = counting_sort(patches[:, _SPHERE].copy(), len(spheres))
+    lighting = make_lighting(look.occlusion_distance, len(spheres))
+    far = far_blockers.make_room(len(spheres))
+    _light_all(spheres, cells, lens, lighting, far, patches, *by_sphere, fragments)
+    return np.split(fragments, ends[1:-1])
 
 
 @Kernel
@@ -194,15 +202,15 @@ def _list(
 def _trace_row(
     spheres: Array,
     boxes: Array,
-    cells: Cells,
     lens: _Lens,
     square: _Square,
-    lighting: Lighting,
     members: Array,
     starts: Array,
     top: int,
-    fragments: Array,
-) -> int:
+    patches: Array,
+    fragments: int,
+) -> tuple[int, int]:
+    """Returns the number of patches, and that of the `fragments` with theirs."""
     count = signed(0)
     rays = len(lens.offsets) * simd.FLOATS
     for column in range((lens.width + SQUARE - 1) // SQUARE):
@@ -215,29 +223,50 @@ def _trace_row(
                 simd.store_at(square.depth, packet, ray, simd.floats(np.inf))
                 simd.store_at(square.nearest, packet, ray, simd.floats(-1))
         x0, y0 = column * _ACROSS, top // _PACKET
-        for lighting_pass in range(2):
+        for is_traced in range(2):
             for place in range(listed):
                 sphere = signed(members[first + place])
-                if not lighting_pass:
+                if not is_traced:
                     square.seen[place] = False
                 elif not square.seen[place] or spheres[sphere, COLOUR] == UNDRAWN:
                     continue
                 front = spheres[sphere, Z] - F(1.01) * spheres[sphere, RADIUS]
-                packets, blockers = _open_packets(square, boxes, sphere, x0, y0, front), signed(-1)
+                packets = _open_packets(square, boxes, sphere, x0, y0, front)
                 while packets:
                     packet = simd.lowest_bit(packets)
                     packets &= ~(1 << packet)
                     x, y = x0 + packet % _ACROSS, y0 + packet // _ACROSS
-                    if not lighting_pass:
+                    if not is_traced:
                         _intersect(spheres, members, first, place, lens, square, packet, x, y)
                         continue
-                    pixels = _find_pixels(square, packet, place)
-                    if pixels:
-                        if blockers < 0:
-                            blockers = gather_blockers(lighting, cells, spheres, sphere)
-                        light = (lighting, blockers, square.masks, pixels)
-                        count = _light(spheres, sphere, lens, light, x, y, fragments, count)
-    return count
+                    patches[count, _SPHERE], patches[count, _FIRST] = sphere, fragments
+                    patches[count, _COLUMN], patches[count, _ROW] = x * _PACKET, y * _PACKET
+                    pixels = _find_pixels(square, lens, packet, place, patches, count)
+                    count, fragments = count + (pixels > 0), fragments + pixels
+    return count, fragments
+
+
+@Kernel
+def _light_all(
+    spheres: Array,
+    cells: Cells,
+    lens: _Lens,
+    lighting: Lighting,
+    far: far_blockers.Far,
+    patches: Array,
+    order: Array,
+    starts: Array,
+    fragments: Array,
+) -> None:
+    for sphere in range(len(spheres)):
+        pixels = 0
+        for at in range(starts[sphere], starts[sphere + 1]):
+            pixels += _count_bits(patches[order[at], _MASKS])
+        if pixels:
+            count = gather_blockers(lighting, cells, spheres, sphere)
+            near = far_blockers.set_apart(far, lighting, count, spheres[sphere, RADIUS], pixels)
+            for at in range(starts[sphere], starts[sphere + 1]):
+                _light(spheres, sphere, lens, (lighting, near, far), patches, order[at], fragments)
 
 
 @inlined
@@ -343,14 +372,34 @@ def _intersect(
 
 
 @inlined
-def _find_pixels(square: _Square, packet: int, place: int) -> int:
-    """Bits for the pixels in which a sphere shows. `masks` gets those bits for each sample."""
+def _find_pixels(
+    square: _Square, lens: _Lens, packet: int, place: int, patches: Array, patch: int
+) -> int:
+    """Fills in a patch's masks, and counts its pixels."""
     pixels = 0
-    for sample in range(square.nearest.shape[1] // simd.FLOATS):
+    for sample in range(len(lens.offsets)):
         bits = simd.equal_bits(simd.load_at(square.nearest, packet, sample * simd.FLOATS), place)
-        square.masks[sample] = bits
+        patches[patch, _MASKS + 1 + sample] = bits
         pixels |= bits
-    return pixels
+    xs, ys = _corners(lens, patches, patch)
+    pixels &= simd.less_bits(xs, lens.width) & simd.less_bits(ys, lens.bottom)
+    patches[patch, _MASKS] = pixels = pixels & ~simd.less_bits(ys, lens.top)
+    return _count_bits(pixels)
+
+
+@inlined
+def _corners(lens: _Lens, patches: Array, patch: int) -> tuple[Array, Array]:
+    """Of the pixels in a patch's packet."""
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + patches[patch, _COLUMN]
+    return xs, simd.load_at(lens.lane_pixels, 1, 0) + patches[patch, _ROW]
+
+
+@inlined
+def _count_bits(bits: int) -> int:
+    count, left = 0, signed(bits)
+    while left:
+        count, left = count + 1, left & (left - 1)
+    return count
 
 
 @inlined
@@ -358,15 +407,14 @@ def _light(
     spheres: Array,
     sphere: int,
     lens: _Lens,
-    light: tuple[Lighting, int, Array, int],
-    x: int,
-    y: int,
+    light: tuple[Lighting, int, far_blockers.Far],
+    patches: Array,
+    patch: int,
     fragments: Array,
-    count: int,
-) -> int:
-    lighting, blockers, masks, pixels = light
-    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+) -> None:
+    lighting, near, far = light
+    pixels, count = signed(patches[patch, _MASKS]), signed(patches[patch, _FIRST])
+    xs, ys = _corners(lens, patches, patch)
     # The mean normal of all samples on the sphere, hidden or not: what hides them may be unknown.
     nx = ny = nz = simd.floats(0)
     for sample in range(len(lens.offsets)):
@@ -390,13 +438,14 @@ def _light(
     while pixels:
         at = simd.lowest_bit(pixels)
         pixels &= pixels - 1
-        column, row = x * _PACKET + at % _PACKET, y * _PACKET + at // _PACKET
-        if column >= lens.width or row < lens.top or row >= lens.bottom:
-            continue
+        column, row = patches[patch, _COLUMN] + at % _PACKET, patches[patch, _ROW] + at // _PACKET
         point = simd.lane(px, at), simd.lane(py, at), simd.lane(pz, at)
-        diffuse, glint = illuminate(
-            lighting, blockers, point, simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
+        normal = simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
+        rays = rays_from(lighting, normal)
+        blocked = far_blockers.block(
+            far, point, normal, rays, block(lighting, near, point, normal, rays)
         )
+        diffuse, glint = illuminate(lighting, normal, rays, blocked)
         word = 0
         for shift in (16, 8, 0):  # Colours are stored as the square root of the light.
             paint = F(colour >> shift & 255)
@@ -404,9 +453,8 @@ def _light(
             shade += (F(lens.background >> shift & 255) - shade) * fog
             word |= int(shade + F(0.5)) << shift + 8
         for sample in range(len(lens.offsets)):
-            word |= (masks[sample] >> at & 1) << sample
+            word |= (patches[patch, _MASKS + 1 + sample] >> at & 1) << sample
         fragments[count, 0] = row * lens.width + column
         fragments[count, 1] = F(distance).view(np.uint32)
         fragments[count, 2] = word
         count += 1
-    return count

@@ -7,7 +7,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Indices, Reals, inlined
 
-_CACHED_BYTES, _LINE_BYTES = 1 << 19, 64
+_CACHED_BYTES = 1 << 19
 
 
 def through(values: Reals) -> Reals:
@@ -28,8 +28,7 @@ def knots(values: Reals) -> Reals:
 
 def aligned(table: Reals) -> Reals:
     """A copy in which no cubic lies in two cache lines."""
-    room = np.empty(table.size + _LINE_BYTES // table.itemsize)
-    copy = room[-room.ctypes.data % _LINE_BYTES // table.itemsize :][: table.size]
+    copy: Reals = simd.aligned(table.size, float)
     copy[:] = table.ravel()
     return copy.reshape(table.shape)
 
