@@ -224,7 +224,7 @@ def test_sparing_rays_the_far_blockers_changes_no_pixel(scene, settings, monkeyp
 
 def test_long_shadows_make_more_tasks_that_share_their_scene(monkeypatch):
     system, scenes, counts = system_of(22, atoms=9000), [], []
-    nothing = np.empty((0, 3), np.uint32)
+    nothing = np.empty(0, np.uint32)
 
     def trace(spheres, camera, look, cuts):
         scenes.append(spheres.tobytes())
@@ -233,7 +233,15 @@ def test_long_shadows_make_more_tasks_that_share_their_scene(monkeypatch):
     monkeypatch.setattr(tracer, "trace", trace)
     for distance in (1, 20):
         analyse(system, liquid(22), width=1000, height=1000, occlusion_distance=distance)
-        counts.append((len(scenes) - 1, len({*scenes}) - 1))  # Without that of the warm-up.
+        counts.append((len(scenes) - 2, len({*scenes}) - 1))  # Without those of the warm-up.
         scenes.clear()
     (few, own), (many, shared) = counts
     assert many > 3 * few and own == few > 1 == shared
+
+
+def test_a_covered_pixel_travels_as_under_six_bytes(monkeypatch):
+    tiles, trace = [], tracer.trace
+    monkeypatch.setattr(tracer, "trace", lambda *given: tiles.append(trace(*given)) or tiles[-1])
+    image = pixels_of(analyse(system_of(6), liquid(6), legend=False, **PLAIN))
+    covered = image.any(axis=-1).sum()
+    assert 4 * covered < sum(tile.nbytes for some in tiles[2:] for tile in some) < 6 * covered

@@ -1,8 +1,10 @@
 """What tiles are made of, and how they are composited.
 
-A fragment is one sphere's part of one pixel, as three uint32: the pixel's number, the bits of a
-positive float32 distance, and 0xRRGGBB followed by eight bits for the samples that it covers. For
-each sample the nearest fragment wins, so tiles may be merged in any order and grouping.
+A fragment is one sphere's part of one pixel, as a uint32: 0xRRGGBB followed by eight bits for the
+samples that it covers. A tile is a row of patches, each with one sphere's fragments in a packet of
+4 x 4 pixels. Three words precede those: the number of the packet's first pixel, the bits of a
+positive float32 distance, and a bit for each pixel that follows.
+For each sample the nearest fragment wins, so tiles may be merged in any order and grouping.
 """
 
 import functools
@@ -13,7 +15,8 @@ import numpy as np
 from lockstep.apps.analysis.render.camera import CORNERS, Camera
 from lockstep.apps.analysis.render.png import TRANSPARENT
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed
 
 SAMPLE_OFFSETS = {
     len(rows): (np.column_stack([np.arange(len(rows)), rows]) + 0.5) / len(rows)
@@ -21,6 +24,7 @@ SAMPLE_OFFSETS = {
 }
 """Where a pixel is sampled: no two samples share a row or a column."""
 
+PACKET, HEADING = 4, 3
 _EMPTY = np.uint64(2**64 - 1)
 
 
@@ -35,11 +39,8 @@ class Band(NamedTuple):
 
 def merge(tiles: list[Array], band: Band) -> Array:
     """One tile without the fragments that are wholly hidden."""
-    fragments = np.concatenate(tiles)
-    nearest = _nearest([fragments], band)
-    visible = np.zeros(len(fragments), np.bool_)
-    _mark(frozen(fragments, np.uint32), band.top * band.width, nearest, visible)
-    return fragments.compress(visible, axis=0)
+    tile = np.concatenate(tiles)
+    return tile[: _keep_visible(tile, band.top * band.width, band.width, _nearest([tile], band))]
 
 
 def resolve(tiles: list[Array], band: Band, background: int) -> Array:
@@ -58,30 +59,49 @@ def resolve(tiles: list[Array], band: Band, background: int) -> Array:
 def _nearest(tiles: list[Array], band: Band) -> Array:
     nearest = np.full(((band.bottom - band.top) * band.width, band.samples), _EMPTY)
     for tile in tiles:
-        _draw(frozen(tile, np.uint32), band.top * band.width, nearest)
+        _draw(frozen(tile, np.uint32), band.top * band.width, band.width, nearest)
     return nearest
 
 
 @inlined
-def _rank(fragments: Array, index: int) -> np.uint64:
-    return np.uint64(np.int64(fragments[index, 1]) << 24 | np.int64(fragments[index, 2]) >> 8)
+def _rank(distance: int, fragment: int) -> np.uint64:
+    return np.uint64(signed(distance) << 24 | signed(fragment) >> 8)
 
 
 @Kernel
-def _draw(fragments: Array, first: int, nearest: Array) -> None:
-    for index in range(len(fragments)):
-        pixel, rank = fragments[index, 0] - first, _rank(fragments, index)
-        for sample in range(nearest.shape[1]):
-            covering = rank if fragments[index, 2] >> sample & 1 else _EMPTY
-            nearest[pixel, sample] = min(nearest[pixel, sample], covering)
+def _draw(tile: Array, first: int, width: int, nearest: Array) -> None:
+    at = 0
+    while at < len(tile):
+        corner, distance, pixels = tile[at] - first, tile[at + 1], signed(tile[at + 2])
+        at += HEADING
+        while pixels:
+            lane = simd.lowest_bit(pixels)
+            pixel, rank = corner + lane // PACKET * width + lane % PACKET, _rank(distance, tile[at])
+            for sample in range(nearest.shape[1]):
+                covering = rank if tile[at] >> sample & 1 else _EMPTY
+                nearest[pixel, sample] = min(nearest[pixel, sample], covering)
+            at, pixels = at + 1, pixels & (pixels - 1)
 
 
 @Kernel
-def _mark(fragments: Array, first: int, nearest: Array, visible: Array) -> None:
-    for index in range(len(fragments)):
-        for sample in range(nearest.shape[1]):
-            if nearest[fragments[index, 0] - first, sample] == _rank(fragments, index):
-                visible[index] = True
+def _keep_visible(tile: Array, first: int, width: int, nearest: Array) -> int:
+    """Moves them to the tile's front, and returns where they end."""
+    at = end = 0
+    while at < len(tile):
+        corner, distance, pixels = tile[at], tile[at + 1], signed(tile[at + 2])
+        at, to, kept = at + HEADING, end + HEADING, 0
+        while pixels:
+            lane = simd.lowest_bit(pixels)
+            pixel, shows = corner - first + lane // PACKET * width + lane % PACKET, False
+            for sample in range(nearest.shape[1]):
+                shows |= nearest[pixel, sample] == _rank(distance, tile[at])
+            tile[to] = tile[at]
+            at, to, pixels = at + 1, to + shows, pixels & (pixels - 1)
+            kept |= signed(shows) << lane
+        if kept:
+            tile[end], tile[end + 1], tile[end + 2] = corner, distance, kept
+            end = to
+    return end
 
 
 @Kernel
@@ -102,7 +122,7 @@ def _average(nearest: Array, background: int, image: Array) -> None:
 
 @functools.lru_cache(maxsize=4)
 def outline(camera: Camera, prism: Prism, samples: int, colour: int) -> Array:
-    """The box's twelve edges, as fragments in order of their pixels."""
+    """The box's twelve edges, as patches of one pixel, each in a row, and in order."""
     corners = camera.transform(prism.origin + prism.shifts(CORNERS))
     edges = [corners[[a, a | bit]] for a in range(8) for bit in (1, 2, 4) if not a & bit]
     fragments = np.concatenate([_line(camera, ends, samples, colour) for ends in edges])
@@ -116,7 +136,7 @@ def _line(camera: Camera, ends: Array, samples: int, colour: int) -> Array:
     run = end - start
     length = np.sqrt(np.square(run).sum())
     if length < 1:
-        return np.empty((0, 3), np.uint32)
+        return np.empty((0, HEADING + 1), np.uint32)
 
     # Candidates: for each pixel along the longer direction, a few across.
     major = int(abs(run[1]) > abs(run[0]))
@@ -136,5 +156,6 @@ def _line(camera: Camera, ends: Array, samples: int, colour: int) -> Array:
     points = ends[0] + part[:, None] * (ends[1] - ends[0])
     distances = np.sqrt(np.square(points).sum(axis=1)) if camera.perspective else points[:, 2]
     numbers = pixels[:, 1] * camera.width + pixels[:, 0]
-    columns = [numbers, distances.astype(np.float32).view(np.uint32), colour << 8 | masks]
+    depths = distances.astype(np.float32).view(np.uint32)
+    columns = [numbers, depths, np.ones_like(numbers), colour << 8 | masks]
     return np.column_stack(columns).compress(masks > 0, axis=0).astype(np.uint32)

@@ -6,6 +6,7 @@ compresses its band, so all that is left for the end of the step is to join some
 large frame stay with the roots, and only the reader joins them.
 """
 
+import contextlib
 import copy
 import dataclasses
 import functools
@@ -30,6 +31,7 @@ from lockstep.apps.analysis.settings import AnalysisSettings, Distances
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels import compiling
 from lockstep.apps.kernels.kernel import Array
 
 FAN_IN = 128
@@ -223,6 +225,8 @@ class Renderer:
         band = self.bands[0]
         rows = [band.top, band.bottom]
         [scene] = stage(positions, types, [0], halo, self._radii, self.camera, self.look, [rows])
+        with contextlib.suppress(compiling.Taken):  # Without rows, it only lights.
+            render(scene, self.camera, self.look, [0, 0])
         tiles = render(scene, self.camera, self.look, rows)
         box = drawn_box(system) if self._outline else None
         finish_band([fragments.merge(tiles, band)], band, self.camera, self.look, box)
@@ -333,7 +337,7 @@ def composite(tiles: list[Array], band: Band) -> Array:
     filled = [tile for tile in tiles if len(tile)]
     if len(filled) > 1:
         return fragments.merge(filled, band)
-    return filled[0] if filled else np.empty((0, 3), np.uint32)
+    return filled[0] if filled else np.empty(0, np.uint32)
 
 
 @lockstep.task
@@ -344,7 +348,7 @@ def finish_band(
         is_light = legend.is_light(look.background)
         edges = fragments.outline(camera, box, band.samples, 0x505560 if is_light else 0x9095A0)
         first, last = np.searchsorted(edges[:, 0], np.multiply(band[:2], band.width))
-        tiles = [*tiles, edges[first:last]]
+        tiles = [*tiles, edges[first:last].ravel()]
     return png.compress(fragments.resolve(tiles, band, look.background))
 
 

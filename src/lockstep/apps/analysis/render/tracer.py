@@ -18,7 +18,7 @@ import numpy as np
 from lockstep.apps.analysis.cells import Cells, counting_sort, sort_into_cells
 from lockstep.apps.analysis.render import far_blockers
 from lockstep.apps.analysis.render.camera import Camera
-from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
+from lockstep.apps.analysis.render.fragments import HEADING, PACKET, SAMPLE_OFFSETS
 from lockstep.apps.analysis.render.shading import (
     GIRTH,
     F,
@@ -40,14 +40,13 @@ AXIS, STICK_COLUMNS = GIRTH + 1, 4
 """A scene with sticks also has `GIRTH`, and the vector from a stick's centre to one end."""
 
 SQUARE = 32
-_PACKET = 4
-_ACROSS = SQUARE // _PACKET
+_ACROSS = SQUARE // PACKET
 _FIRST_COLUMN = sum(1 << _ACROSS * row for row in range(_ACROSS))  # As bits of packets.
 _DEPTH_BUCKETS = 1024
 _SPHERE, _COLUMN, _ROW, _FIRST, _MASKS = range(5)
-"""A patch is what shows of a sphere in a packet. It has the place of its first fragment, and bits
-for those pixels, and then for each sample."""
-_LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), _PACKET)[::-1], F)
+"""A patch is what shows of a sphere in a packet. Until it is lit, it has its place in the tiles,
+bits for those pixels, and then for each sample."""
+_LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), PACKET)[::-1], F)
 
 
 class Look(NamedTuple):
@@ -103,7 +102,7 @@ def place_sticks(
 
 
 def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[Array]:
-    """The fragments between each two consecutive rows. Inner cuts are multiples of `SQUARE`."""
+    """A tile between each two consecutive rows. Inner cuts are multiples of `SQUARE`."""
     top, bottom = cuts[0], cuts[-1]
     lens = _Lens(
         *(camera.width, top, bottom, F(camera.centre[0]), F(camera.centre[1])),
@@ -126,10 +125,10 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
     members = members[order]
 
     rays = np.empty((2, _ACROSS**2, look.samples * simd.FLOATS), F)
-    seen = np.empty(np.diff(starts).max(), np.bool_)
+    seen = np.empty(np.diff(starts).max(initial=0), np.bool_)
     square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), seen)
     room = np.empty((columns * SQUARE**2 * look.samples, _MASKS + 1 + look.samples), np.int32)
-    found, ends = [], [0]
+    found, ends = [room[:0]], [0]
     for first, last in itertools.pairwise(cuts):
         end = ends[-1]
         for row in range(first // SQUARE, -(-last // SQUARE)):
@@ -138,12 +137,12 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
             found.append(room[:count].copy())
         ends.append(end)
 
-    patches, fragments = np.concatenate(found), np.empty((ends[-1], 3), np.uint32)
+    patches, tiles = np.concatenate(found), np.empty(ends[-1], np.uint32)
     by_sphere = counting_sort(patches[:, _SPHERE].copy(), len(spheres))
     lighting = make_lighting(look.occlusion_distance, len(spheres))
     far = far_blockers.make_room(len(spheres))
-    _light_all(spheres, cells, lens, lighting, far, patches, *by_sphere, fragments)
-    return np.split(fragments, ends[1:-1])
+    _light_all(spheres, cells, lens, lighting, far, patches, *by_sphere, tiles)
+    return np.split(tiles, ends[1:-1])
 
 
 @Kernel
@@ -176,8 +175,8 @@ def _bound(spheres: Array, lens: _Lens, scale: float, boxes: Array, buckets: Arr
         if left > right or top > bottom or z < 2 * r * lens.perspective:
             boxes[index, 0] = -1
             continue
-        boxes[index, 0], boxes[index, 1] = int(left) // _PACKET, int(right) // _PACKET
-        boxes[index, 2], boxes[index, 3] = int(top) // _PACKET, int(bottom) // _PACKET
+        boxes[index, 0], boxes[index, 1] = int(left) // PACKET, int(right) // PACKET
+        boxes[index, 2], boxes[index, 3] = int(top) // PACKET, int(bottom) // PACKET
         across = int(right) // SQUARE - int(left) // SQUARE + 1
         entries += across * (int(bottom) // SQUARE - int(top) // SQUARE + 1)
     return entries
@@ -208,9 +207,9 @@ def _trace_row(
     starts: Array,
     top: int,
     patches: Array,
-    fragments: int,
+    end: int,
 ) -> tuple[int, int]:
-    """Returns the number of patches, and that of the `fragments` with theirs."""
+    """Returns the number of patches, and where the tiles `end` with them."""
     count = signed(0)
     rays = len(lens.offsets) * simd.FLOATS
     for column in range((lens.width + SQUARE - 1) // SQUARE):
@@ -222,7 +221,7 @@ def _trace_row(
             for ray in range(0, rays, simd.FLOATS):
                 simd.store_at(square.depth, packet, ray, simd.floats(np.inf))
                 simd.store_at(square.nearest, packet, ray, simd.floats(-1))
-        x0, y0 = column * _ACROSS, top // _PACKET
+        x0, y0 = column * _ACROSS, top // PACKET
         for is_traced in range(2):
             for place in range(listed):
                 sphere = signed(members[first + place])
@@ -239,11 +238,11 @@ def _trace_row(
                     if not is_traced:
                         _intersect(spheres, members, first, place, lens, square, packet, x, y)
                         continue
-                    patches[count, _SPHERE], patches[count, _FIRST] = sphere, fragments
-                    patches[count, _COLUMN], patches[count, _ROW] = x * _PACKET, y * _PACKET
+                    patches[count, _SPHERE], patches[count, _FIRST] = sphere, end
+                    patches[count, _COLUMN], patches[count, _ROW] = x * PACKET, y * PACKET
                     pixels = _find_pixels(square, lens, packet, place, patches, count)
-                    count, fragments = count + (pixels > 0), fragments + pixels
-    return count, fragments
+                    count, end = count + (pixels > 0), end + pixels + HEADING * (pixels > 0)
+    return count, end
 
 
 @Kernel
@@ -256,7 +255,7 @@ def _light_all(
     patches: Array,
     order: Array,
     starts: Array,
-    fragments: Array,
+    tiles: Array,
 ) -> None:
     for sphere in range(len(spheres)):
         pixels = 0
@@ -266,7 +265,7 @@ def _light_all(
             count = gather_blockers(lighting, cells, spheres, sphere)
             near = far_blockers.set_apart(far, lighting, count, spheres[sphere, RADIUS], pixels)
             for at in range(starts[sphere], starts[sphere + 1]):
-                _light(spheres, sphere, lens, (lighting, near, far), patches, order[at], fragments)
+                _light(spheres, sphere, lens, (lighting, near, far), patches, order[at], tiles)
 
 
 @inlined
@@ -337,8 +336,8 @@ def _intersect(
     y: int,
 ) -> None:
     sphere = signed(members[first + place])
-    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * _PACKET
-    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * _PACKET
+    xs = simd.load_at(lens.lane_pixels, 0, 0) + x * PACKET
+    ys = simd.load_at(lens.lane_pixels, 1, 0) + y * PACKET
     furthest = simd.floats(0)
     won = 0
     for sample in range(len(lens.offsets)):
@@ -410,10 +409,10 @@ def _light(
     light: tuple[Lighting, int, far_blockers.Far],
     patches: Array,
     patch: int,
-    fragments: Array,
+    tiles: Array,
 ) -> None:
     lighting, near, far = light
-    pixels, count = signed(patches[patch, _MASKS]), signed(patches[patch, _FIRST])
+    pixels, place = signed(patches[patch, _MASKS]), signed(patches[patch, _FIRST])
     xs, ys = _corners(lens, patches, patch)
     # The mean normal of all samples on the sphere, hidden or not: what hides them may be unknown.
     nx = ny = nz = simd.floats(0)
@@ -435,10 +434,12 @@ def _light(
         px, py, pz = _on_axis(spheres, sphere, _aim(spheres, sphere, lens, xs + 0.5, ys + 0.5))
         girth = spheres[sphere, GIRTH]
         px, py, pz = px + nx * girth, py + ny * girth, pz + nz * girth
+    tiles[place] = patches[patch, _ROW] * lens.width + patches[patch, _COLUMN]
+    tiles[place + 1], tiles[place + 2] = F(distance).view(np.uint32), pixels
+    place += HEADING
     while pixels:
         at = simd.lowest_bit(pixels)
         pixels &= pixels - 1
-        column, row = patches[patch, _COLUMN] + at % _PACKET, patches[patch, _ROW] + at // _PACKET
         point = simd.lane(px, at), simd.lane(py, at), simd.lane(pz, at)
         normal = simd.lane(nx, at), simd.lane(ny, at), simd.lane(nz, at)
         rays = rays_from(lighting, normal)
@@ -454,7 +455,5 @@ def _light(
             word |= int(shade + F(0.5)) << shift + 8
         for sample in range(len(lens.offsets)):
             word |= (patches[patch, _MASKS + 1 + sample] >> at & 1) << sample
-        fragments[count, 0] = row * lens.width + column
-        fragments[count, 1] = F(distance).view(np.uint32)
-        fragments[count, 2] = word
-        count += 1
+        tiles[place] = word
+        place += 1
