@@ -1,6 +1,6 @@
 """Cuts a domain's box into tiles that take equally long. No other domain needs to know them.
 
-The cuts then follow the costs in small `shifts`, and are made anew with each survey.
+The cuts then follow the costs in small `shifts`, and are made anew with some surveys.
 """
 
 import time
@@ -18,6 +18,7 @@ from lockstep.apps.md.timestep.tile_boxes import CUT, Tiled
 _SAMPLE_PER_TILE = 1024
 _UNEVEN, _PAYBACK = 0.05, 5
 _NOISE_NS = 1e6  # A core is often away for so long.
+_LIFE_MIN = 500  # In prices. Shifted tiles only slowly lose their shapes.
 
 
 class Tiling:
@@ -36,16 +37,18 @@ class Tiling:
         self._whole: Reals | None = None
         self._survey: Survey | None = None
         self._bisection = cuts.Bisection(np.zeros((self._crew.seats, 3)), self._cells)
-        self._price_ns = 0.0
+        self._price_ns, self._cut_at_ns, self._is_old = 0.0, time.perf_counter_ns(), False
         shifts.forget_costs(self._tile)
 
     def judge(self, renewal_ns: float) -> None:
         """Whether other cuts would have paid, with the renewal that they need. All workers ask."""
-        own = np.array([self._tile.state[COST_NS], self._price_ns + renewal_ns])
-        costs_ns, prices_ns = self._crew.show(own).T
+        age_ns = time.perf_counter_ns() - self._cut_at_ns
+        own = np.array([self._tile.state[COST_NS], self._price_ns + renewal_ns, age_ns])
+        costs_ns, prices_ns, ages_ns = self._crew.show(own).T
         excess_ns, price_ns = costs_ns.max() - costs_ns.mean(), prices_ns.mean() + _NOISE_NS
         is_uneven = excess_ns > max(_UNEVEN * costs_ns.mean(), _PAYBACK * price_ns)
         self.is_uneven = bool(is_uneven and not self._cells)
+        self._is_old = bool(ages_ns[0] > _LIFE_MIN * price_ns and not self._cells)
 
     def fit(self, layout: Layout, atoms: list[Reals], are_own: bool) -> bool:
         """To the domain's box, from each worker's `atoms`. Its `own` are those of its tile.
@@ -54,7 +57,7 @@ class Tiling:
         """
         whole, began = layout.boxes[layout.here], time.perf_counter_ns()
         is_same = self._whole is not None and np.array_equal(whole, self._whole)
-        is_due = self.is_uneven or (layout.survey is not self._survey and not self._cells)
+        is_due = self.is_uneven or (self._is_old and layout.survey is not self._survey)
         if is_same and not (is_due and are_own):
             return False
         crew, positions = self._crew, np.concatenate([each[:, :3] for each in atoms])
@@ -72,7 +75,8 @@ class Tiling:
             boxes = self._bisection.boxes(*given, whole)
             found = boxes, self.cuts if self._cells else self._bisection.cuts()
         (self.boxes, self.cuts), self._whole, self.is_uneven = crew.tell(found), whole, False
-        self._survey, self._price_ns = layout.survey, time.perf_counter_ns() - began
+        self._survey, self._cut_at_ns, self._is_old = layout.survey, time.perf_counter_ns(), False
+        self._price_ns = self._cut_at_ns - began
         shifts.forget_costs(self._tile)
         return True
 
