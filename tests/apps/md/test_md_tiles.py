@@ -10,10 +10,11 @@ import pytest
 
 import lockstep
 from lockstep.apps.md.forces import splines
-from lockstep.apps.md.timestep import legs, pages, placement, tile, tiling
+from lockstep.apps.md.timestep import legs, pages, placement, roll, tile, tiling, tuning
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BROKEN
+from lockstep.apps.md.timestep.worker import Worker
 from tests.apps.md import harness
 from tests.apps.md.harness import potential_file, run, without_legs, write_data
 from tests.apps.md.test_md_timestep import FOOT, MELT, NVT, bytes_of, droplet
@@ -141,6 +142,48 @@ def test_a_core_that_is_three_times_as_slow_gets_a_third_as_many_atoms(tmp_path,
     )
     counts = [int((tmp_path / f"atoms {each}").read_text()) for each in range(5)]
     assert counts == pytest.approx(np.array([3, 3, 1, 3, 3]) * 4000 / 13, rel=0.1)
+
+
+@pytest.mark.parametrize(("every", "least", "most"), [(10, 0, 0.15), (1, 0.7, 1)])
+def test_cuts_answer_a_core_that_stays_slow_and_no_stalls(
+    tmp_path, monkeypatch, every, least, most
+):
+    move, end = Worker._move, Placement.end
+
+    def delayed(self, integrate, atoms, timestep, *sums):
+        """Each takes 1 s, and 10 s more on average."""
+        is_late = timestep >= 20 and not timestep % every
+        self._domain.tile.clocks[tile.TERMS] += (1 + 10 * every * is_late) * 10**9
+        move(self, integrate, atoms, timestep, *sums)
+
+    def noting(self):
+        end(self)
+        all_s = self.domain.tile.clocks[tile.TERMS] / 1e9
+        record = tuning.Record(np.zeros(1)).after([self.times._replace(all_s=all_s)], [1])
+        (tmp_path / "counted").write_text(str(record.costs_s[0] / all_s))
+
+    without_legs(monkeypatch)
+    monkeypatch.setattr(Worker, "_move", delayed)
+    monkeypatch.setattr(Placement, "end", noting)
+    monkeypatch.setattr(roll, "wants_muster", lambda _: False)
+    run(tmp_path, (1, 1), **MELT | {"timesteps_per_step": 400})
+    assert least < float((tmp_path / "counted").read_text()) < most
+
+
+def test_a_survey_cuts_no_tiles_that_are_still_new(tmp_path, monkeypatch):
+    fit = tiling.Tiling.fit
+
+    def counting(self, *given):
+        has_cut = fit(self, *given)
+        with (tmp_path / "cuts").open("a") as file:
+            file.write("x" * has_cut)
+        return has_cut
+
+    monkeypatch.setattr(tiling.Tiling, "fit", counting)
+    monkeypatch.setattr(tiling, "_NOISE_NS", 1e15)
+    monkeypatch.setattr(placement, "_SURVEY_RENEWALS", 1)
+    run(tmp_path, (2, 2), **MELT | {"steps": 4, "timesteps_per_step": 150})
+    assert (tmp_path / "cuts").read_text() == "xx"
 
 
 @pytest.mark.parametrize("kind", ["lj", "sw", "droplet"])

@@ -26,8 +26,8 @@ Indices2 = Annotated[Indices, types.Array(types.int32, 2, "C")]
 Indices4 = Annotated[Indices, types.Array(types.int32, 4, "C")]
 Out3 = Annotated[Reals, types.Array(types.float64, 3, "C")]
 
-WORKER, SIZE, MEETING, ROUND, WAITED = range(5)
-"""The entries of `Crew.standing`. No meeting's or round's number comes again. Waits are in ns."""
+WORKER, SIZE, MEETING, ROUND, WAITED, STALLED = range(6)
+"""The entries of `Crew.standing`. No meeting's or round's number comes again. Times are in ns."""
 
 _NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
@@ -45,7 +45,7 @@ class Crew:
         self._folder, self.seats = folder, seats
         self.worker, self.size = seat, seats
         """Among those that work in this step."""
-        self.standing = np.array([seat, seats, 0, 0, 0])
+        self.standing = np.array([seat, seats, 0, 0, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._note_sizes = self.array("note sizes", (seats, LINE), np.int64)
         self._pads: dict[str, Any] = {}
@@ -66,7 +66,7 @@ class Crew:
     def muster(self, worker: int, size: int, turn: int) -> None:
         """Each `turn` is later than the last, which this worker may have sat out."""
         self.worker, self.size = worker, size
-        self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0
+        self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0, 0
 
     def meet(self) -> None:
         _meet(self.arrivals, self.standing)

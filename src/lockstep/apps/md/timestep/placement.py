@@ -27,7 +27,7 @@ from lockstep.apps.md.timestep import (
     sums,
     tuning,
 )
-from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
+from lockstep.apps.md.timestep.crew import STALLED, WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.paces import Paces
@@ -243,7 +243,8 @@ class Placement:
     def _times(self) -> Times:
         waits = (self.crew.standing[WAITED] / 1e9, self._post.waited_s)
         parts = (self._renewing_s, self._renewals, self._cutting_s, self._saving_s)
-        return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s)
+        stalled_s = self.crew.standing[STALLED] / 1e9
+        return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s, stalled_s)
 
     def _judge(self, seats: int, times: Reals) -> _Verdict:
         """`times` has the last `Times` of the workers that are still here, and their number."""

@@ -7,7 +7,7 @@ They cost nothing more, since a renewal deals the atoms anyway.
 
 from lockstep.apps.kernels.kernel import Kernel, Reals, also_compiled, inlined, unsigned
 from lockstep.apps.md.timestep.chunks import HELPED_NS
-from lockstep.apps.md.timestep.crew import LINE, SIZE, WORKER
+from lockstep.apps.md.timestep.crew import LINE, SIZE, STALLED, WORKER
 from lockstep.apps.md.timestep.division import CORNER, HIGH, LENGTH, LOW, PERIOD, REACH
 from lockstep.apps.md.timestep.tile import (
     ADDING,
@@ -28,14 +28,18 @@ REPORT = LINE + 6 * _LAYERS
 """A tile's cost, and from `LINE` on the share of its atoms in each layer behind each face."""
 _COUNTED_MAX = 1024
 _BOLDNESS = 0.3  # The share of a difference that one shift takes away. Much of it is noise.
-_STALL = 1.3
+_STALL, _MEMORY = 1.3, 4  # A timestep counts so much at most, of the mean of about so many.
 
 
 @inlined
 def note_cost(tile: Tile) -> None:
     """Of the timestep that ends. No cut makes up for a rare stall, so little of one counts."""
     state, busy_ns = tile.state, _busy_ns(tile)
-    state[COST_NS] += min(busy_ns - state[BUSY_NS], state[COST_MAX_NS] or busy_ns)
+    cost_ns = min(busy_ns - state[BUSY_NS], state[COST_MAX_NS] or busy_ns)
+    state[COST_NS] += cost_ns
+    most_ns = state[COST_MAX_NS] or _STALL * cost_ns
+    state[COST_MAX_NS] = int(most_ns + (_STALL * cost_ns - most_ns) / _MEMORY)
+    tile.standing[STALLED] += busy_ns - state[BUSY_NS] - cost_ns
     state[BUSY_NS], state[TIMED] = busy_ns, state[TIMED] + 1
 
 
@@ -54,8 +58,8 @@ def _busy_ns(tile: Tile) -> int:
 def report(tile: TileIn, tiled: TiledIn) -> None:
     """A meeting must follow."""
     state = tile.state
-    tiled.reports[tile.standing[WORKER], 0] = cost_ns = state[COST_NS] / max(state[TIMED], 1)
-    state[COST_NS], state[TIMED], state[COST_MAX_NS] = 0, 0, int(_STALL * cost_ns)
+    tiled.reports[tile.standing[WORKER], 0] = state[COST_NS] / max(state[TIMED], 1)
+    state[COST_NS], state[TIMED] = 0, 0
 
 
 @inlined

@@ -32,6 +32,8 @@ class Times(NamedTuple):
     saving_s: float = 0.0
     last_renewal_s: float = 0.0
     """Perhaps in an earlier step."""
+    stalled_s: float = 0.0
+    """What a few timesteps took beyond the usual. With fewer atoms they would take as long."""
 
     @property
     def busy_s(self) -> float:
@@ -58,7 +60,7 @@ class Record(NamedTuple):
     """Besides `all_s`. Renewals have some of both."""
 
     def after(self, crews: Sequence[Times], cores: Sequence[int]) -> "Record":
-        costs_s = np.array([max(each.busy_s - each.saving_s, 1e-9) for each in crews])
+        costs_s = np.array([max(e.busy_s - e.saving_s - e.stalled_s, 1e-9) for e in crews])
         price_s = _PAYBACK * crews[0].cutting_s / cores[0] or self.price_s
         return Record(
             self.costs_s * _MEMORY + costs_s,
