@@ -3,6 +3,8 @@
 import functools
 import random
 
+from msgspec import structs
+
 from lockstep.board import Board
 from lockstep.net import resending
 from lockstep.node.core import effects, events
@@ -82,6 +84,10 @@ class Agent(Shell):
                 case effects.AskVault():
                     self.vault.after(0.0001, self.vault.ask, effect.request)
                 case effects.ToController():
+                    if isinstance(effect.message, control.Report):
+                        trip_s = self._world.network.round_trip_s
+                        report = structs.replace(effect.message, round_trip_s=trip_s)
+                        effect = effects.ToController(effect.controller, report)
                     message = self._world.on_upstream(self.host, effect.message)
                     self._controllers[effect.controller].send(message)
                 case effects.ProbePeer(peer):

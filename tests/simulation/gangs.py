@@ -2,6 +2,7 @@
 
 import pickle
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lockstep.node.core import events
@@ -27,6 +28,10 @@ class GangProgram(Program):
     launch_s: float = 0.2
     ranks_max: int = 0
     waits: float = 0.0  # The share of each turn for which the ranks wait for each other.
+    lingering: float = 0.1  # How often a node's ranks do not leave a step in time.
+    # The further seconds of a step on so many nodes.
+    exchanges_s: Callable[[int], float] = lambda nodes: 0.0
+    estimates: dict = field(default_factory=dict)  # For its spec.
     # By a gang's name: its launchers. Through these its ranks reach each other.
     wires: dict = field(default_factory=lambda: defaultdict(dict))
     mishaps: set = field(default_factory=set)
@@ -129,7 +134,9 @@ class GangPool(Pool):
             return
         ring_s = max(sum(costs[at] for at in ring) for ring in rings(len(costs), len(effect.rows)))
         ring_s /= 1 - program.waits
-        agent.after(ring_s / agent.host.speed / agent.host.clock, self._step, launcher, effect)
+        ring_s = ring_s / agent.host.speed / agent.host.clock
+        ring_s += program.exchanges_s(len(launcher.launch.hosts))
+        agent.after(ring_s, self._step, launcher, effect)
 
     def _await_end(self, launcher):
         def end(token):
@@ -188,7 +195,8 @@ class GangPool(Pool):
     def _leave_step(self, launcher, effect):
         if not effect or launcher.effect is not effect:
             return
-        if effect.message.launch or launcher.fate == "hangs" or self._random.random() < 0.1:
+        stays = effect.message.launch or launcher.fate == "hangs"
+        if stays or self._random.random() < self._program.lingering:
             self._agent.after(1.0 * (not effect.message.launch), self.kill, launcher, None)
             self._agent.after(1.0 * (not effect.message.launch), self._agent.wake)
         else:

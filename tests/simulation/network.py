@@ -95,6 +95,7 @@ class Network:
         self.listeners = {}  # By (machine, port): a process with an `accept` method.
         self.ends = {}
         self.jitter_s = 0.001
+        self.round_trip_s = 0.0002  # As nodes report it. Ranks feel it, if they have exchanges.
         self._blocked = Counter()
 
     @property

@@ -9,7 +9,7 @@ from tests.simulation.test_gangs import GangStory
 
 
 def lasting():
-    return GangStory(steps=999, state_bytes=1000, ranks_max=99, lasting=True).reach(2)
+    return GangStory(steps=999, state_bytes=1000, ranks_max=99, lasting=True, lingering=0).reach(2)
 
 
 def launchers_on(host):

@@ -12,7 +12,6 @@ from lockstep.protocol.record import Phase
 from lockstep.protocol.work import Unfold
 from lockstep.protocol.written import WrittenSteps
 from tests.simulation import faults, workers
-from tests.simulation.gangs import GangProgram
 from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
@@ -76,18 +75,6 @@ def test_a_gang_s_ordinary_first_step_is_no_long_task():
     story = GangStory(costs_s=(9, 0.1), state_bytes=1000)
     story.wait(8)
     assert "long task" not in story.reason
-
-
-@open_fault(reason="nothing compares a step's time before and after a node is added")
-def test_a_gang_keeps_no_node_that_slows_it_down():
-    world = World(0, [2] * 4)
-
-    def cost_s(side, *_):
-        return 0.01 if side else 0.1 * len(world.audit.records[RUN].plan.owners) ** 2
-
-    world.submit(RUN, GangProgram(8, 999, cost_s, state_bytes=1000, ranks_max=99))
-    world.clock.run_for(60)
-    assert len(world.audit.records[RUN].plan.owners) == 1
 
 
 @open_fault(reason="an unfolding is not tried on another machine")

@@ -115,6 +115,7 @@ class World:
             nodes_max=nodes_max,
             identity=program.identity,
             ranks_max=getattr(program, "ranks_max", 0),
+            **getattr(program, "estimates", {}),
         )
         self.programs[run] = program
         self.note(Begun, run, program.partitions)

@@ -331,6 +331,8 @@ def contents_of(
         ranks_max=program.ranks_max,
         independent=isinstance(program.simulate, Gang) and bool(program.simulate.independent),
         threads=int(program.simulate.threads) if isinstance(program.simulate, Gang) else 1,
+        step_core_s=float(getattr(program.simulate, "step_core_s", 0)),
+        exchanges=float(getattr(program.simulate, "exchanges", 0)),
         keep_every=program.keep_every,
         keep_on_request=program.keep_on_request,
         remedies=dict(program.remedies),

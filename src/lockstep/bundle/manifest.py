@@ -49,6 +49,8 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     ranks_max: int = 0
     independent: bool = False
     threads: int = 1
+    step_core_s: float = 0.0
+    exchanges: float = 0.0
     keep_every: int = 0
     keep_on_request: int = 0
     keep_last: bool = False

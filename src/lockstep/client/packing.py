@@ -227,6 +227,8 @@ class Packed:
             ranks_max=self.manifest.ranks_max,
             independent=self.manifest.independent,
             threads=self.manifest.threads,
+            step_core_s=self.manifest.step_core_s,
+            exchanges=self.manifest.exchanges,
             keep_every=self.manifest.keep_every,
             keep_on_request=self.manifest.keep_on_request,
             keep_last=self.manifest.keep_last,

@@ -46,6 +46,10 @@ class Gang:
     """Off for ranks that write none to their working folder: that spares three sums a step."""
     threads: int = 1
     """The gang's only rank holds up to so many of its node's cores."""
+    step_core_s: float = 0.0
+    """An estimate of a step's work. With `exchanges`, it decides on how many nodes a run begins."""
+    exchanges: float = 0.0
+    """An estimate of how often in a step a rank must wait for a message."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
@@ -60,6 +64,9 @@ class Gang:
             raise ProgramError(f"threads must be from 1 to {RANKS_MAX:,}, not {self.threads}")
         if self.lasting and (self.mpi or self.keeps_files or not self.ranks_max):
             raise ProgramError("a lasting gang needs ranks_max, mpi=False and keeps_files=False")
+        estimates = (self.step_core_s, self.exchanges)
+        if any(estimates) and not all(0 < each < math.inf for each in estimates):
+            raise ProgramError("give both step_core_s and exchanges, as positive numbers")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")

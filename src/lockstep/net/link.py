@@ -65,6 +65,12 @@ class Link(asyncio.Protocol, Generic[T]):
         return bool(unsent or (connection and syscalls.unconfirmed_bytes(connection)))
 
     @property
+    def round_trip_s(self) -> float:
+        """The least lately, or 0."""
+        connection = self._transport and self._transport.get_extra_info("socket")
+        return syscalls.least_round_trip_s(connection) if connection and not self.closed else 0.0
+
+    @property
     def worn(self) -> bool:
         """Its key is due for renewal. Python's `ssl` can do that only with a new link."""
         return self._nbytes > tls.KEY_BYTES

@@ -209,6 +209,9 @@ class Agent:
                 pool = self._pools.get(death.run)
                 is_heavy = pool is not None and not pool.disk_use.is_slight()
                 self._controllers[to].send(structs.replace(death, may_have_filled_disk=is_heavy))
+            case effects.ToController(to, control.Report() as report):
+                link = self._controllers[to]
+                link.send(structs.replace(report, round_trip_s=link.round_trip_s))
             case effects.ToController():
                 self._controllers[effect.controller].send(effect.message)
             case effects.ProbePeer():

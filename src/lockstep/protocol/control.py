@@ -185,6 +185,7 @@ class Report(Message, frozen=True):
     clock: float = 1.0  # The work in one second of its CPU time, against a reference CPU.
     is_leaving: bool = False  # It is to be stopped, once no run needs it.
     oom_kills: int = 0  # How many processes its machine's kernel has killed for lack of memory.
+    round_trip_s: float = 0.0  # The least lately, on this link.
 
 
 class Work(Struct, frozen=True, array_like=True):
@@ -199,6 +200,7 @@ class Work(Struct, frozen=True, array_like=True):
     nbytes: list[int]
     width: int = 0  # The sum of its graphs' widths.
     has_state: bool = True  # Or else a gang that goes on from this step must replay it.
+    turn_s: float = 0.0  # For how long a gang's ranks were in the step.
 
 
 class Progress(Message, frozen=True):

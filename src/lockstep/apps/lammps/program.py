@@ -133,7 +133,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         analysing.declare(step, solo, of_systems[replica], replicas, replica)
 
     return lockstep.Program(
-        simulate=gang.simulation(replicas, ranks),
+        simulate=gang.simulation(replicas, ranks, settings.timesteps_per_step),
         analyse=gang.analysis(replicas, ranks, analyse),
         check_steering=None if obstacle else lambda table: [e.steered(table) for e in analyses],
         partitions=ranks * len(replicas),

@@ -122,6 +122,9 @@ def assemble(
     longest = max(stage.timesteps_per_step for stage in schedule)
     probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, longest, settings)
 
+    main = max(job.stagings, key=lambda each: each.stage.steps * each.stage.timesteps_per_step)
+    usual = main.stage.timesteps_per_step
+
     def simulate(rank: lockstep.Rank) -> None:
         Simulation(job, rank).run()
 
@@ -165,6 +168,8 @@ def assemble(
             simulate,
             mpi=False,
             ranks_max=cores,
+            step_core_s=sizing.step_core_s(system, cost_s, usual),
+            exchanges=sizing.exchanges(potential, main.integrator.measures, usual),
             probe=probe,
             steady=observer is None,
             keeps_files=False,

@@ -16,7 +16,7 @@ from lockstep.protocol.record.spec import LAG_STEPS_MAX, RunSpec
 from lockstep.protocol.steering import keep_every
 from lockstep.protocol.written import WrittenSteps
 
-RECORD_FORMAT = 13
+RECORD_FORMAT = 14
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 

@@ -41,6 +41,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     cut_from: int = 0  # The steps that it had before its analysis asked for the end.
     parameters: str | None = None  # What a sweep gave its file, as JSON. None if that is unknown.
     threads: int = 1  # The most cores of a gang's only rank.
+    step_core_s: float = 0.0  # This and the next are a gang's own estimates for a step, or 0.
+    exchanges: float = 0.0
 
     @property
     def keeps_any(self) -> bool:

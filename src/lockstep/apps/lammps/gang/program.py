@@ -12,20 +12,37 @@ from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.single_partition import Solo
+from lockstep.apps.md.forces.pair_style import styles
 
 RANKS = "ranks of a replica"
 """In the identity, if it has several."""
 
 _VOID, _FOLLOWED = "pieces of the failed step", "carried before the failed step"
 
+_PAIRS, _EXCHANGES = 40, 4  # Usual ones: of an atom, and one after the other in a timestep.
+_KERNELS_GAIN = 6  # Under EAM, which gains least.
+
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
 
 
-def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
-    """`each` replica has so many ranks."""
-    main = functools.partial(rank.main, replicas=replicas)
-    return lockstep.Gang(main, mpi=each > 1, independent=each == 1, keeps_files=False)
+def simulation(replicas: Sequence[Replica], each: int, timesteps: int) -> lockstep.Gang:
+    """`each` replica has so many ranks, and a step so many `timesteps`."""
+    return lockstep.Gang(
+        functools.partial(rank.main, replicas=replicas),
+        mpi=each > 1,
+        independent=each == 1,
+        keeps_files=False,
+        step_core_s=timesteps * sum(map(_timestep_s, replicas)),
+        exchanges=timesteps * _EXCHANGES,
+    )
+
+
+def _timestep_s(replica: Replica) -> float:
+    """In core-seconds, by its pair styles alone."""
+    survey, gain = replica.survey, _KERNELS_GAIN if replica.kernels else 1
+    words = [word for name in survey.features if name.startswith("pair_") for word in name.split()]
+    return float(max(survey.atoms, 1) * styles.cost(words, ()).of(1, _PAIRS) / gain)
 
 
 def analysis(

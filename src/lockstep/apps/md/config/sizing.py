@@ -29,6 +29,7 @@ _NODE_S = 8 * _CORE_S  # A node with less would cost more in links than it adds.
 _NODE_CORES = 32
 _LINKED_S, _LINKED_STEP_S = 1.5e-4, 5e-3  # So would any further one, or with less in a whole step.
 _ANALYSIS_S = 2e-6  # For an atom, with saving it.
+_RENEWALS = 0.25  # Exchanges in a timestep, for votes and new lists.
 
 
 def timestep_s(source: Source, potential: Potential, units: str) -> float:
@@ -79,9 +80,18 @@ def choose_grid(source: Source, cutoff: float, cost_s: float, settings: Settings
 def cores_max(system: System, cost_s: float, timesteps_per_step: int, settings: Settings) -> int:
     if settings.domains:
         return max(settings.domains, system.grid.size)
-    step_s = cost_s * timesteps_per_step + system.atoms * _ANALYSIS_S
+    step_s = step_core_s(system, cost_s, timesteps_per_step)
     linked = max(min(cost_s / _LINKED_S, step_s / _LINKED_STEP_S), _NODE_CORES)
     return max(int(min(cost_s / _CORE_S, system.atoms / _CORE_ATOMS, linked)), 1)
+
+
+def step_core_s(system: System, cost_s: float, timesteps_per_step: int) -> float:
+    return cost_s * timesteps_per_step + system.atoms * _ANALYSIS_S
+
+
+def exchanges(potential: Potential, has_sums: bool, timesteps_per_step: int) -> float:
+    """Between nodes, in a step."""
+    return (potential.rounds + has_sums + _RENEWALS) * timesteps_per_step
 
 
 def first_skin(system: System, dt: float, hottest: float) -> float:

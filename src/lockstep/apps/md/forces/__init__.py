@@ -105,6 +105,8 @@ class Cost(NamedTuple):
 class Potential(ABC):
     cutoff: float
     cost: Cost
+    rounds = 1
+    """For estimates: how many a timestep usually needs."""
     works_on_ghosts = False
     """Whether it repeats work around each cell, so that small ones are costly."""
     tally_width = TALLY

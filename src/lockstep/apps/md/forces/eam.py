@@ -50,7 +50,7 @@ class EmbeddedAtom(pairwise.Pairwise):
     """Forces need every point's embedding slope, so the densities are added up first."""
 
     cost = Cost(6e-8, 1e-8)
-    rounds = 1
+    rounds = 2
 
     def __init__(self, tables: Tables, elements: Sequence[int]) -> None:
         """`elements` gives each type's place in the tables."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from lockstep.controller.core.diagnosis import grain
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.breakdown import FOR_OTHERS, Verdict, Window
+from lockstep.controller.core.sharing.gang_size import GangSize, is_sized
 from lockstep.protocol import remedies
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
@@ -51,9 +52,15 @@ def _gain_without(part_s: float, whole_s: float) -> float:
 
 class Bottleneck:
     def __init__(
-        self, record: RunRecord, window: Window, nodes: Mapping[str, NodeState], cores: int
+        self,
+        record: RunRecord,
+        window: Window,
+        nodes: Mapping[str, NodeState],
+        cores: int,
+        size: GangSize | None = None,
     ) -> None:
         self._record = record
+        self._size = size
         self._window = window
         self._nodes = nodes
         self._cores = cores
@@ -191,10 +198,7 @@ class Bottleneck:
             case Use.WAIT_RANKS if self._slow:
                 return self._slowness()
             case Use.WAIT_RANKS:
-                detail = (
-                    f"their shares of the work on {count(self._cores, 'core')} are small or uneven"
-                )
-                return Cause("waiting ranks", detail, "")
+                return self._waiting_ranks()
             case Use.OTHER_PROCESSES:
                 return self._slowness()
             case Use.WAIT_DISK | Use.WAIT_COPY:
@@ -236,6 +240,20 @@ class Bottleneck:
         if self._grain.width < window.width:
             return self._regrained("too many tasks")
         return _FINE_GRAIN
+
+    def _waiting_ranks(self) -> Cause:
+        size, spec = self._size, self._record.spec
+        detail = f"their shares of the work on {count(self._cores, 'core')} are small or uneven"
+        cause = Cause("waiting ranks", detail, "")
+        if size and size.waits_for_network():
+            detail = f"the ranks wait for messages between {len(self._layout.nodes):,} nodes"
+            cause = Cause("network-bound", detail, "use a network with a shorter round trip")
+        if not (size and (fewer := size.fewer())) or fewer.gain < grain.WORTHWHILE:
+            return cause
+        remedy = f"use {count(fewer.nodes, 'node')}"
+        if is_sized(spec) and fewer.nodes >= spec.nodes_min:
+            remedy += ", as it will if enough steps remain"
+        return cause._replace(remedy=remedy, gain=fewer.gain)
 
     def _dependences(self, lost: list[float]) -> Cause:
         """Cores wait for the simulation's own tasks, on their node or on a busier one."""

@@ -108,7 +108,8 @@ def _bottleneck(run: Coordinator, membership: Membership, nodes: dict[str, NodeS
     else:
         cores = sum(run.accounts.cores())
         cause = run.accounts.breakdown.judge(
-            window, lambda before: Bottleneck(record, window, nodes, cores).verdict(before)
+            window,
+            lambda before: Bottleneck(record, window, nodes, cores, run.size).verdict(before),
         ).line
     return f"{cause}{rationed} (efficiency now {window.efficiency:.0%})"
 

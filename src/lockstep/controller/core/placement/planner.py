@@ -50,6 +50,7 @@ class Planner:
         self._changes_seen = -1
         self._lapses_seen = membership.lapses
         self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
+        self._turn_s = 0.0  # A gang's last, with its waits.
         self._housed: object = None  # What the homes were last found right for.
 
     def learn(self, record: RunRecord, side: Side, works: Sequence[Work]) -> None:
@@ -58,6 +59,7 @@ class Planner:
             self.costs.learn(side, node, work)
         if side is Side.SIMULATION:
             self.returns.would_replay = not all(work.has_state for work in works)
+            self._turn_s = max(work.turn_s for work in works)
 
     def amend(self, record: RunRecord, also: Collection[str] = (), **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names, and `also` these."""
@@ -348,7 +350,7 @@ class Planner:
             return False
         cores = sorted((self._membership.up[name].cores for name in crew), reverse=True)
         working = cores if record.spec.policy.ships else cores[: record.spec.partitions]
-        step_s = self.costs.cpu_s / sum(working)
+        step_s = max(self.costs.cpu_s / sum(working), self._turn_s)
         restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
         return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
 

@@ -15,6 +15,7 @@ from lockstep.controller.core.repair import checkpoints, retention
 from lockstep.controller.core.runs import doubts
 from lockstep.controller.core.runs.readiness import can_work
 from lockstep.controller.core.sharing import memory
+from lockstep.controller.core.sharing.gang_size import GangSize
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
 
@@ -28,6 +29,7 @@ class Advance:
     membership: Membership
     planner: Planner
     accounts: Accounts
+    size: GangSize
     suspension: Suspension
     epoch: int
     may_plan: bool  # A new leader plans only once it has heard from every holder.
@@ -52,6 +54,7 @@ class Advance:
             self.accounts.saw_lag(record)
             self.planner.costs.on_saved(now)
             self.planner.learn(record, Side.SIMULATION, works)
+            self.size.on_saved(record, works, self.steps.computed_at[record.saved], self._cores_of)
         # In the same commit if it can, since short steps wait for little but the ledger.
         unpublished = record
         if published := self.steps.publish_next(record):
@@ -59,6 +62,7 @@ class Advance:
             computed_at = self.steps.computed_at.get(record.published)
             self.accounts.published(record, works, computed_at, now)
             self.planner.learn(record, Side.ANALYSIS, works)
+            self.size.on_analysed(works)
             record = remnants.without_returned(record, self.membership.up.keys())
         wall_s = self.accounts.wall_s(now)
         if record is housed:  # A checkpoint may end long before the next step does.
@@ -70,6 +74,11 @@ class Advance:
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
             record = structs.replace(record, confirmed_in=self.epoch)
         return retention.release(record, self.membership)
+
+    def _cores_of(self, node: str) -> int:
+        """The run's. A node that has left it has no grant."""
+        state = self.membership.nodes.get(node)
+        return self.planner.granted(node) or (state.cores if state else 1)
 
     def _confirm(self, record: RunRecord, now: float) -> RunRecord:
         """No new step is saved before the copies of lost keepers and homes are made again."""

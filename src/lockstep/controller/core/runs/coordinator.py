@@ -47,6 +47,7 @@ from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import memory, queue
+from lockstep.controller.core.sharing.gang_size import GangSize
 from lockstep.protocol import control, lineage
 from lockstep.protocol.control import (
     Broken,
@@ -92,6 +93,7 @@ class Coordinator:
         self.audience = Broadcaster(membership, context.term.epoch)
         self.planner = Planner(membership, record.spec.partitions)
         self.planner.granted = self._granted
+        self.size = GangSize(record)
         self.mender: Repairer | None = None
         self.suspension = Suspension(membership, record, now)
         self.setbacks = Setbacks()
@@ -507,6 +509,7 @@ class Coordinator:
             self._membership,
             self.planner,
             self.accounts,
+            self.size,
             self.suspension,
             self._context.term.epoch,
             may_plan=self._checked >= 0,
@@ -579,7 +582,7 @@ class Coordinator:
                 self.accounts.new_generation()
                 self._generation, self.waiting = self._new_generation(now), ""
             if old.phase.active and not record.phase.active:
-                self.mender = None
+                self.mender, self.size = None, GangSize(record)
             if record.phase is not old.phase:
                 self._checked = -1
                 self._context.out.append(Note(f"run {record.id} is {record.phase}"))

@@ -17,13 +17,18 @@ def present(wanted: Sequence[str], membership: Membership) -> tuple[str, ...]:
 
 
 def with_guests(
-    record: RunRecord, crew: Sequence[str], aside: Set[str], membership: Membership, now: float
+    record: RunRecord,
+    crew: Sequence[str],
+    most: int,
+    aside: Set[str],
+    membership: Membership,
+    now: float,
 ) -> Sequence[str]:
     """A node on probation stays with its runs, for shipped tasks. Its loss costs no recovery.
 
-    One that has just come back must work soon, so another node makes way if the crew is full.
+    One that has just come back must work soon, so another node makes way in a crew of the `most`.
     """
-    plan, most = record.plan, record.spec.nodes_max
+    plan = record.plan
     guests = sorted(aside & {*plan.crew, *plan.away}) if aside and record.phase.active else []
     if not (crew and guests):
         return crew

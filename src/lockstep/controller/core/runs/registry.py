@@ -197,6 +197,7 @@ class RunRegistry:
                 run.planner.costs.measured_bytes,
                 run.awaits_machines or bool(shortage.lost_program(run.record, membership)),
                 barred[run_id],
+                run.size,
             )
             for run_id, run in runs.items()
             if run_id not in too_large
@@ -207,7 +208,8 @@ class RunRegistry:
         seats: dict[str, Sequence[str]] = {}
         for run_id, crew in chosen.items():
             aside = guests - barred[run_id] - membership.draining
-            seats[run_id] = crews.with_guests(runs[run_id].record, crew, aside, membership, now)
+            record, most = runs[run_id].record, self.queue.nodes_max.get(run_id, 0)
+            seats[run_id] = crews.with_guests(record, crew, most, aside, membership, now)
         for user, allowed in self.queue.allowed.items() if guests else ():
             own = {each: crew for each, crew in seats.items() if runs[each].record.user == user}
             names = {name for crew in own.values() for name in crew}

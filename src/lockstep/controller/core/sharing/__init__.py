@@ -1,4 +1,4 @@
 """Shares the cluster's nodes and cores among runs.
 
-In reading order: queue, fair_share, packing, memory, rota.
+In reading order: queue, fair_share, gang_size, packing, memory, rota.
 """

@@ -25,6 +25,7 @@ class PackingRequest:
     trades: bool = True  # Not once it has nodes, until this leader has seen it save a step.
     barred: Set[str] = frozenset()
     peak_bytes: int = 0  # On one node, if it has been measured.
+    owners: Set[str] = frozenset()  # They have its partitions, also for some steps after it leaves.
 
 
 def slow_nodes(nodes: Mapping[str, NodeState]) -> frozenset[str]:
@@ -50,6 +51,7 @@ class _Seating:
         self._order = {name: at for at, name in enumerate(nodes)}
         self._crews: dict[str, set[str]] = {run: set() for run in parties}
         self._tenants: dict[str, list[str]] = {name: [] for name in nodes}
+        self._owned = {name for party in parties.values() for name in party.owners}
         self._slow = slow_nodes(nodes)
         self._shunned = shunned
 
@@ -60,7 +62,8 @@ class _Seating:
                 self._enter(run, name)
         for run, party in parties.items():
             surplus = len(crews[run]) - party.size
-            for name in heapq.nlargest(surplus, crews[run] - party.kept, self._rank):
+            ranks = {n: (n not in party.owners, self._rank(n)) for n in crews[run] - party.kept}
+            for name in heapq.nlargest(surplus, ranks, ranks.__getitem__):
                 self._leave(run, name)
         for run in sorted(parties, key=lambda each: -parties[each].claim):
             for name in self._best(run, parties[run].size - len(crews[run]), self._nodes):
@@ -144,7 +147,7 @@ class _Seating:
         """A run's planner compares only the run's own nodes, which may all be slow."""
         idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
         roomy = (n for n in idle if self._suffices(run, n, slow) and self._may_enter(run, n))
-        if target := next((name for name in roomy if self._fits(run, name)), None):
+        if (target := next(iter(self._best(run, 1, roomy)), None)) and self._fits(run, target):
             self._leave(run, slow)
             self._enter(run, target)
 
@@ -166,8 +169,13 @@ class _Seating:
                 self._enter(run, target)
 
     def _best(self, run: str, count: int, among: Iterable[str]) -> list[str]:
-        others = (name for name in among if self._may_enter(run, name))
-        return heapq.nsmallest(count, others, lambda n: (self._shortfall(run, n), self._rank(n)))
+        def rank(name: str) -> tuple[object, ...]:
+            pressure, tenants, order = self._rank(name)
+            is_new = name not in self._parties[run].owners
+            doubts = (name in self._shunned, is_new, is_new and name in self._owned)
+            return self._shortfall(run, name), pressure, tenants, doubts, order
+
+        return heapq.nsmallest(count, (n for n in among if self._may_enter(run, n)), rank)
 
     def _may_enter(self, run: str, name: str) -> bool:
         return name not in self._crews[run] and name not in self._parties[run].barred

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from lockstep import words
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
-from lockstep.controller.core.sharing import caps, fair_share, memory, packing
+from lockstep.controller.core.sharing import caps, fair_share, gang_size, memory, packing
 from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.gang import with_spares
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
@@ -27,6 +27,9 @@ _READY_WEIGHT = 0.5
 
 _OVERBOOKING = 1.5
 _GROW_ABOVE, _SHRINK_BELOW = 0.25, 0.1  # Of a node.
+
+_RANKS_A_CORE_MAX = 4  # However slow the network, since each has a process.
+_MEMORY_SLACK = 1.5
 
 _HEALED_S = 30.0
 """For so long after a node heals, it keeps its seats and its runs give up no other node."""
@@ -66,6 +69,7 @@ class Candidate:
     step_bytes: int | None = 0  # Of its snapshot and carried state, once this leader has seen one.
     is_blocked: bool = False  # It waits for silent machines, or for a program that is lost.
     barred: Set[str] = frozenset()  # The nodes that must get none of its tasks.
+    size: gang_size.GangSize | None = None
 
 
 class Queue:
@@ -73,6 +77,8 @@ class Queue:
 
     def __init__(self) -> None:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
+        self.nodes_max: dict[str, int] = {}  # By run, or 0. Not even a node that heals adds to it.
+        self._sizes: dict[str, int] = {}
         self._appetites: dict[str, Demand] = {}
         self.allowed: dict[str, caps.Allowance] = {}  # By user, for those who have a cap.
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
@@ -106,6 +112,7 @@ class Queue:
         entrants = self._within_caps(entrants, back, nodes, user_caps)
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
+        self._size_gangs(entrants, room, nodes)
         held = {
             e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
         }
@@ -120,13 +127,44 @@ class Queue:
         records, misfits = [each for each in records if room.may_hold(each)], set[str]()
         while True:
             parties = self._parties(entrants, room, held, healed, misfits)
+            if self._limit_gangs(entrants, room, {run: p.size for run, p in parties.items()}):
+                continue
             admitted = [record for record in records if record.id in parties]
             parties, crews = memory.seat(admitted, parties, nodes, self._shunned.keys())
             if not (misfit := memory.misfit(admitted, crews, nodes)):
                 break
             misfits.add(misfit)
+        self._sizes = {run: party.size for run, party in parties.items()}
         self._claims = {run: p.claim or self._claims.get(run, 1.0) for run, p in parties.items()}
         return crews
+
+    def _size_gangs(
+        self, entrants: Sequence[Candidate], room: "_Room", nodes: Mapping[str, NodeState]
+    ) -> None:
+        """Holds each to the size that would be best if it had the cluster to itself."""
+        round_trip_s = gang_size.round_trip_s(nodes.values())
+        self.nodes_max = {each.record.id: each.record.spec.nodes_max for each in entrants}
+        for each in entrants:
+            if each.size:
+                each.size.face(each.record, round_trip_s, room.node_cores)
+        self._limit_gangs(entrants, room, {e.record.id: room.ceiling(e.record) for e in entrants})
+
+    def _limit_gangs(
+        self, entrants: Sequence[Candidate], room: "_Room", offers: Mapping[str, int]
+    ) -> bool:
+        """Returns whether one declines a part of its offer. Two nodes can be worse than 1 or 20."""
+        before = dict(room.limits)
+        for each in entrants:
+            record, run = each.record, each.record.id
+            if each.size and run in offers and gang_size.is_sized(record.spec):
+                most = min(offers[run], room.ceiling(record))
+                held = self._sizes.get(run, len(each.crew))
+                size = each.size.choose(record, min(room.least(each), most), most, held)
+                if size < most:
+                    room.limits[run] = size
+                is_tight = each.size.is_harmed_by(size + 1, size)
+                self.nodes_max[run] = size if is_tight else 0
+        return room.limits != before
 
     def _within_caps(
         self,
@@ -184,8 +222,8 @@ class Queue:
                 )
         barred = {each.record.id: each.barred for each in entrants}
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
-        if room.node_cores < 2:
-            _round_down(sizes, admitted, fair, held, room)
+        sparing = {e.record.id for e in entrants if _spares_a_node(e, sizes, room)}
+        _round_down(sizes, admitted, sparing, fair, held, room)
         for each in (each for each in entrants if each.record.id in sizes):
             # However little it stated, it gives up no node whose memory it needs.
             run, nbytes = each.record.id, each.step_bytes
@@ -196,8 +234,8 @@ class Queue:
             if run in self._dormant:  # It may go on at any moment, and then needs their memory.
                 sizes[run] = max(sizes[run], min(len(each.crew), room.nodes))
         for record in (each for each in admitted if healed[each.id]):
-            crew = len(held[record.id])
-            sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
+            run, crew = record.id, len(held[record.id])
+            sizes[run] = max(sizes[run], min(crew, self.nodes_max[run] or crew), len(healed[run]))
         self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
         for record in (each for each in admitted if each.user in self.allowed):
             sizes[record.id] = min(sizes[record.id], len(self.allowed[record.user].nodes))
@@ -213,6 +251,7 @@ class Queue:
                 r.id not in unmeasured,
                 barred[r.id],
                 r.peak_bytes,
+                r.plan.owners if r.phase is Phase.RUNNING else frozenset(),
             )
             for r in admitted
         }
@@ -338,6 +377,7 @@ class Queue:
 
 class _Room:
     def __init__(self, nodes: Mapping[str, NodeState]) -> None:
+        self.limits: dict[str, int] = {}  # By gang: more nodes would not make it faster.
         self.nodes = len(nodes)
         self.cores = sum(node.cores for node in nodes.values())
         self.node_cores = self.cores / self.nodes
@@ -360,6 +400,16 @@ class _Room:
         """The fewest nodes whose memory holds the run."""
         return min(self.nodes_for(memory.stated(record)), record.spec.nodes_max or self.nodes)
 
+    def least(self, gang: Candidate) -> int:
+        """The fewest nodes that may be chosen for its speed."""
+        record, spec = gang.record, gang.record.spec
+        meters = filter(None, map(gang.accounts.meters.get, record.plan.owners))
+        used = _MEMORY_SLACK * sum(meter.peak_bytes for meter in meters)
+        nbytes = max(int(used), (gang.step_bytes or 0) * SNAPSHOTS_IN_MEMORY)
+        crowded = 0 if spec.ranks_max else spec.ranks / _RANKS_A_CORE_MAX / self.node_cores
+        roomy = min(self.nodes_for(nbytes), len(record.plan.owners))
+        return max(spec.nodes_min, self.floor(record), roomy, math.ceil(crowded))
+
     def nodes_for(self, nbytes: int) -> int:
         return min(self.nodes, max(1, math.ceil(nbytes / self._node_memory)))
 
@@ -368,7 +418,8 @@ class _Room:
         most = spec.partitions
         if spec.is_gang and not spec.ranks_max:  # It spreads over all nodes, and links slow it.
             most = max(with_spares(math.ceil(most / self.node_cores)), self.floor(record))
-        return min(self.nodes, spec.nodes_max or max(most, spec.nodes_min))
+        limit = self.limits.get(record.id, self.nodes)
+        return min(limit, spec.nodes_max or max(most, spec.nodes_min))
 
     def cores_max(self, record: RunRecord) -> int:
         return sum(self._largest_first[: self.ceiling(record)])
@@ -453,20 +504,32 @@ def _size(record: RunRecord, cores: float, held: int, room: _Room) -> int:
     return max(room.floor(record), min(size, room.ceiling(record)))
 
 
+def _spares_a_node(entrant: Candidate, sizes: Mapping[str, int], room: _Room) -> bool:
+    """Whether it loses less with a node fewer than by sharing one."""
+    if room.node_cores < 2:  # Where runs take turns on one core, all their nodes wait.
+        return True
+    size, nodes = entrant.size, sizes.get(entrant.record.id, 0)
+    if not (size and nodes > 1 and gang_size.is_sized(entrant.record.spec)):
+        return False
+    return nodes > room.least(entrant) and not size.is_harmed_by(nodes - 1, nodes)
+
+
 def _round_down(
     sizes: dict[str, int],
     admitted: Sequence[RunRecord],
+    sparing: Set[str],
     fair: Mapping[str, float],
     held: Mapping[str, Sequence[str]],
     room: _Room,
 ) -> None:
-    """Until no node need be shared. Where runs take turns on one core, all their nodes wait."""
+    """Until no node need be shared, as far as the `sparing` runs can do that."""
 
     def surplus(run: str) -> float:
         return sizes[run] - fair[run] / room.node_cores
 
     staying = [record for record in admitted if fair[record.id]]
     above = [r.id for r in staying if surplus(r.id) > 0 and sizes[r.id] > room.floor(r)]
+    above = [run for run in above if run in sparing]
     above.sort(key=lambda run: -surplus(run) - _GROW_ABOVE * (sizes[run] > len(held[run])))
     for run in above[: max(0, sum(sizes[record.id] for record in staying) - room.nodes)]:
         sizes[run] -= 1

@@ -356,7 +356,7 @@ class Gang:
         add_marks(pieces, reports, stint.step, self.record.spec.steps)
         step, stint.step = stint.step, stint.step + 1
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
-        stage.has_state = order.wants_state
+        stage.has_state, stage.turn_s = order.wants_state, stint.figures.turn_s
         if stint.replay is not None:
             stint.replay.expect(reports)
         if stint.sizing:  # Its work belongs to no one partition.
