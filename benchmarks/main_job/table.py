@@ -38,11 +38,12 @@ class Trace:
             if 0 <= step < steps:
                 at = side, step, node
                 self.began[at] = np.fmin(self.began[at], began)
+                self.work_s[at] += wall_s * (side == Side.ANALYSIS)  # Shipped tasks count here.
                 self.longest_s[at] = max(self.longest_s[at], wall_s)
                 if not began + wall_s < self.ended[at]:
                     self.ended[at], self.last_task[at] = began + wall_s, name.split(" (")[0]
         for node, cost in self._entries(logs, "costs"):
-            if 0 <= cost["step"] < steps:
+            if 0 <= cost["step"] < steps and cost["side"] == Side.SIMULATION:  # Without its waits.
                 self.work_s[cost["side"], cost["step"], node] += cost["cost_s"]
 
     def _entries(self, logs: Path, log: str) -> Iterator[tuple[int, list | dict]]:

@@ -49,14 +49,14 @@ def test_the_pixels_grow_with_the_cores(cores, tmp_path):
 
 
 def test_a_trace_gives_each_nodes_end_and_work(tmp_path):
-    spans = [["long", 1, 0, 0, 0, 10.0, 5.0], ["short", 1, 0, 0, 1, 11.0, 1.0]]
-    costs = [{"side": 1, "step": 0, "cost_s": each} for each in (4.0, 0.5)]
+    spans = [["long", 1, 0, 0, 0, 10.0, 5.0], ["short (for b)", 1, 0, -1, 1, 11.0, 1.0]]
+    costs = [{"side": side, "step": 0, "cost_s": each} for each in (4.0, 0.5) for side in Side]
     for log, lines in (("trace", spans), ("costs", costs)):
         (tmp_path / log).mkdir()
         (tmp_path / log / "a").write_text("".join(f"{json.dumps(each)}\n" for each in lines))
     trace, at = Trace(tmp_path, 1), (Side.ANALYSIS, 0, 0)
     assert (trace.began[at], trace.ended[at], trace.last_task[at]) == (10, 15, "long")
-    assert trace.work_s[at] == 4.5
+    assert (trace.work_s[Side.SIMULATION, 0, 0], trace.work_s[at]) == (4.5, 6)
 
 
 def test_a_warning_among_lammps_rows_is_skipped():
