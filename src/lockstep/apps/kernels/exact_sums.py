@@ -34,12 +34,24 @@ def add(sums: Reals, column: int, term: float) -> None:
 
 
 @inlined
-def add_lanes(limbs: Reals, at: int, terms: Any) -> None:
-    """The same for lanes. `limbs` has a vector for each from `at` on."""
+def with_lanes(limbs: tuple[Any, Any, Any], terms: Any) -> tuple[Any, Any, Any]:
+    """The same for lanes, with a vector for each limb."""
+    high = terms + _ROUNDERS[0] - _ROUNDERS[0]
+    middle = terms - high + _ROUNDERS[1] - _ROUNDERS[1]
+    low = terms - high - middle + _ROUNDERS[2] - _ROUNDERS[2]
+    return limbs[0] + high, limbs[1] + middle, limbs[2] + low
+
+
+@inlined
+def load_lanes(table: Reals, row: int) -> tuple[Any, Any, Any]:
+    high, middle = simd.load_at(table, row, 0), simd.load_at(table, row, simd.DOUBLES)
+    return high, middle, simd.load_at(table, row, 2 * simd.DOUBLES)
+
+
+@inlined
+def store_lanes(table: Reals, row: int, limbs: tuple[Any, Any, Any]) -> None:
     for limb in range(ENERGY_LIMBS):
-        part, place = terms + _ROUNDERS[limb] - _ROUNDERS[limb], at + limb * simd.DOUBLES
-        simd.store(limbs, place, simd.load(limbs, place) + part)
-        terms = terms - part
+        simd.store_at(table, row, limb * simd.DOUBLES, limbs[limb])
 
 
 @inlined

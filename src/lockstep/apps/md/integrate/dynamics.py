@@ -279,18 +279,22 @@ def _measure_rows(
         for axis in range(VIRIAL):
             sums[limb, axis] = virial[limb, axis]
     limbs = np.zeros((sums.shape[1] // ROW, exact_sums.ENERGY_LIMBS * simd.DOUBLES))
-    kind, mask, role, mass, push, place = -1.0, -1.0, 0, 0.0, 0.0, 0
-    for row in rows:
-        i = unsigned(row)
-        if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
-            kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
-            role, mass = role_of(mask, bits), inertia[int(kind)]
-            push, place = kick / mass, row_of(roles, role)
-        force = simd.load_at(forces, i, 0) * simd.load_at(roles, role, FELT)
-        force = force + simd.load_at(roles, role, ADDED)
-        speed = simd.load_at(atoms, i, VELOCITY) + force * push
-        exact_sums.add_lanes(limbs, place * limbs.shape[1], mass * speed * speed)
-        sums[0, unsigned(VIRIAL + place * ROW + 3)] += roles[unsigned(role), COUNTS]
+    at = 0
+    while at < len(rows):  # The sums of a run of like atoms stay in registers.
+        kind, mask = atoms[unsigned(rows[at]), TYPE], atoms[unsigned(rows[at]), GROUPS]
+        role, mass = role_of(mask, bits), inertia[int(kind)]
+        felt, added = simd.load_at(roles, role, FELT), simd.load_at(roles, role, ADDED)
+        push, place, first = kick / mass, row_of(roles, role), at
+        own = exact_sums.load_lanes(limbs, place)
+        while at < len(rows):
+            i = unsigned(rows[unsigned(at)])
+            if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
+                break
+            force = simd.load_at(forces, i, 0) * felt + added
+            speed = simd.load_at(atoms, i, VELOCITY) + force * push
+            own, at = exact_sums.with_lanes(own, mass * speed * speed), at + 1
+        exact_sums.store_lanes(limbs, place, own)
+        sums[0, VIRIAL + place * ROW + 3] += roles[role, COUNTS] * (at - first)
     for place in range((sums.shape[1] - VIRIAL) // ROW):
         for limb in range(exact_sums.ENERGY_LIMBS):
             for axis in range(3):
