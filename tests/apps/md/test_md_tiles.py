@@ -81,6 +81,20 @@ def test_most_timesteps_of_a_liquid_are_in_legs_that_hold(tmp_path, monkeypatch)
     assert sum(taken) > 400
 
 
+@pytest.mark.parametrize("kind", ["langevin", "csvr"])
+def test_a_step_of_many_timesteps_returns_to_python_seldom(tmp_path, monkeypatch, kind):
+    keys = keys_for(kind) | {"timesteps_per_step": 1100}
+    expected = one_by_one(tmp_path, keys)
+
+    def counting(self, _):
+        with (tmp_path / "windows").open("a") as file:
+            file.write("x")
+
+    monkeypatch.setattr(tiling.Tiling, "judge", counting)
+    assert bytes_of(run(tmp_path, (2, 1), **keys)) == expected
+    assert len((tmp_path / "windows").read_text()) == 2 * 2
+
+
 @pytest.mark.parametrize("kind", ["lj", "eam", "sw"])
 def test_workers_without_a_tile_take_over_chunks(tmp_path, monkeypatch, kind):
     keys = keys_for(kind) | {"steps": 2, "timesteps_per_step": 100}

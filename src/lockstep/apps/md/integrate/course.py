@@ -5,7 +5,7 @@ from typing import Annotated, NamedTuple
 from lockstep.apps.kernels.kernel import IndicesOut, Out1, Out2, Reals, inlined
 from lockstep.apps.md.timestep.crew import Longs, Out3, fields_of
 
-WINDOW = 128
+WINDOW = 512
 """Compiled code returns before each timestep that is a multiple of this."""
 TIMESTEP, IS_TROUBLED, OWNED, CLOCK = range(4)
 """The entries of `Course.clock`: from which a move starts, whether anything has gone wrong, and how

@@ -31,6 +31,7 @@ from lockstep.apps.md.timestep.rounds import Rounds, Scene
 from lockstep.apps.md.timestep.staging import Staging
 
 _COARSER = 64.0
+_BRISK_ATOMS_MAX = 1 << 22  # With more, a link's key might not last for a whole `WINDOW`.
 _LIMB_BOUNDS = (0.5, 2.0**18)  # Of the grids whose virials `exact_sums` can take as they are.
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
 
@@ -124,14 +125,14 @@ class Worker:
         timestep, stops, self.is_midway = first, False, False
         while not stops:
             timestep, self._age = timestep + 1, self._age + 1
-            if not timestep % WINDOW:
+            if not timestep % self._window:
                 placement.renew_keys()  # No message is too long for a key to last so long.
                 domain.tiling.judge(placement.times.last_renewal_s * 1e9)
             stops = timestep == last or self.needs_frame
             if stops:
                 self._evaluate(tally=True)
             else:
-                timestep = self._hurry(timestep, min(last - 1, timestep | WINDOW - 1))
+                timestep = self._hurry(timestep, min(last - 1, timestep | self._window - 1))
             move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
             if self._vote == MUSTER:
@@ -161,6 +162,8 @@ class Worker:
 
     def _take_on(self, staging: Staging, frame: System, is_loose: bool, *saved: Any) -> None:
         self._staging, self._cutoff = staging, frame.cutoff
+        is_brisk = staging.stage.timesteps_per_step > WINDOW and frame.atoms <= _BRISK_ATOMS_MAX
+        self._window = WINDOW if is_brisk else WINDOW // 4  # Python takes a millisecond for each.
         self.integrator = copy.copy(staging.integrator)
         self.integrator.resume(*saved)
         force_max = staging.force_max
@@ -176,7 +179,7 @@ class Worker:
     def _hurry(self, first: int, last: int) -> int:
         """Finds the forces at the first timestep, and goes on in legs. Returns how far."""
         placement, legs, has_room = self._placement, self._legs, self._careful_until <= first < last
-        are_new = self._vote == EXPIRE and first % WINDOW > 0
+        are_new = self._vote == EXPIRE and first % self._window > 0
         if are_new := bool(are_new and legs and has_room and self._is_plain):
             self._renew(cutoff := self._cutoff_in_frame())
             self._vote, self._leeway = HOLD, (self._reach - cutoff) / 2
