@@ -22,8 +22,7 @@ class Malleable(GangStory):
             16,
             steps,
             lambda side, step, _: costs_s(step)[side],
-            tasks=5,
-            **{"state_bytes": 1000, "ranks_max": 99, "malleable": True} | options,
+            **{"tasks": 5, "state_bytes": 1000, "ranks_max": 99, "malleable": True} | options,
         )
         self.submit(RUN, self.program, policy, nodes_min=2)
 
@@ -106,8 +105,39 @@ def test_a_task_that_outlasts_one_step_s_waits_holds_up_no_turn():
     assert world.clock.now - began_at < 1.01 * 10 * 4 and not program.moves
 
 
+def test_a_gang_that_mostly_waits_keeps_its_cores_even_from_more_analysis_than_fits():
+    story = Malleable(lambda _: (1, 4), waits=0.6, steps=8)
+    story.finish()
+    assert not story.program.moves
+
+
+def test_a_task_that_would_hardly_get_on_in_the_waits_keeps_its_core():
+    world = World(0, cores=[8, 8])
+    options = {"state_bytes": 1000, "ranks_max": 99, "malleable": True, "waits": 0.15}
+
+    def cost_s(side, step, partition):
+        return (3, 0.01 if partition else 1.4)[side]
+
+    world.submit(RUN, program := GangProgram(16, 12, cost_s, 1, **options), nodes_min=2)
+    for step in range(8):
+        world.run_until(lambda step=step: world.audit.published[RUN] >= step)
+        assert program.turns[-1].step <= step + 1
+
+
+def test_short_tasks_share_the_waits_and_a_pause():
+    story = Malleable(lambda _: (4, 1), waits=0.1, steps=12)
+    story.finish()
+    assert not story.program.moves and story.step_s(4, 10) < 5.15
+
+
+def test_a_slight_analysis_hardly_ever_moves_a_core():
+    story = Malleable(lambda _: (1, 0.01), steps=8)
+    story.finish()
+    assert len(story.program.moves) <= 2
+
+
 def test_ranks_that_leave_a_guest_its_core_get_an_idle_one_at_once():
-    story = Malleable(lambda _: (3, 1), waits=0.08, steps=10)
+    story = Malleable(lambda _: (3, 1), waits=0.06, steps=10, tasks=1)
     story.finish()
     assert min(count for step, count in story.program.moves if step > 1) == 6
 

@@ -236,10 +236,12 @@ class Figures(Struct, frozen=True, array_like=True):
     trial_has_work: bool = False  # The same of the trial's ranks.
     has_checked: bool = False  # Some rank has saved a value that a replay must repeat.
     goes_on: bool = False  # Some piece of the last step is not final.
-    cores: int = 0  # The run's. This and the next are added up instead, for their ratio.
+    cores: int = 0  # The run's. This and the next two are added up instead, for their ratios.
     analysis_cores: float = 0.0  # Those that the analysis is granted, less what the waits give it.
+    lending_cores: float = 0.0  # Those whose ranks wait, on average, if they lend meanwhile.
 
     def merged(self, other: "Figures") -> "Figures":
         largest = Figures(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
-        cores, analysis_cores = self.cores + other.cores, self.analysis_cores + other.analysis_cores
-        return msgspec.structs.replace(largest, cores=cores, analysis_cores=analysis_cores)
+        added = ("cores", "analysis_cores", "lending_cores")
+        sums = {name: getattr(self, name) + getattr(other, name) for name in added}
+        return msgspec.structs.replace(largest, **sums)

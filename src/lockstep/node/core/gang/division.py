@@ -14,6 +14,9 @@ from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Offer, Recall, Turned
 
 _WAITS_MIN = 0.03  # Of the ranks' time. In fewer, a guest would only hold up its result.
+_WAITS_AMPLE = 0.4
+"""In so many, even a long task gets on. They are the network's, which also makes musters dear."""
+_LONG_TASK = 0.1  # Of a turn.
 _LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
 _NO_LOANS = (
     "a task could not be suspended, since it has threads or child processes. "
@@ -33,13 +36,21 @@ class Division:
         self._may_lend = True  # Until a task could not be suspended.
         self._waiting = 0.0  # The cores whose ranks waited in the last turn, on average.
         self._work_s = self._waits_s = 0.0  # The ranks' core-seconds in that turn.
+        self._turn_s = 0.0
         self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
+        self._mostly_waits = False  # The whole gang does, and lends its cores meanwhile.
+        self._tail = -1, 0
         self._following: Following | None = None  # While cores may come and go.
 
     @property
+    def lending(self) -> float:
+        """The cores that guests could have in the last turn, on average."""
+        return self._waiting * self._lane.has_guests
+
+    @property
     def do_waits_suffice(self) -> bool:
-        """Whether the analysis of all nodes together fits into their ranks' waits."""
-        return self._share < 0 and self._lane.has_guests
+        """Whether the analysis is left to them alone, until the lag limit stops the gang."""
+        return self._mostly_waits and self._lane.has_guests
 
     def arrange(self, record: RunRecord, table: CoreTable, is_malleable: bool) -> None:
         """Says whether a turn hosts."""
@@ -75,12 +86,24 @@ class Division:
         """The cores that this node's analysis needs beside the ranks, if it gets their waits."""
         if not record.spec.policy.lends or record.spec.policy.name == "turns":
             return 0.0
-        # A grant divides only the work. The waits make the step longer, with or without guests.
-        work_s = self._work_s + self._analysis.gauge(0, 1.0).cost_s
-        owned, cores = table.owned[self._analysis.lane.tenant], sharing.cores_for(record, table)
+        lane = self._analysis.lane
+        if self._lane.has_guests and lane.predictor.longest_s < _LONG_TASK * self._turn_s:
+            return 0.0  # What the waits leave fills a pause without a gap, and costs no muster.
+        own_s, cores = self._analysis.gauge(0, 1.0).cost_s, sharing.cores_for(record, table)
+        needed_s = table.owned[lane.tenant] / cores * (self._work_s + own_s)
+        if record.spec.policy.steers:  # A grant is for one core at least, and at first for half.
+            needed_s = min(needed_s, own_s)
+        # It divides only the work. The waits make a step longer, with or without guests.
         lent_s = _LOANS_YIELD * self._waits_s * self._lane.has_guests
-        step_s = work_s + self._waits_s - lent_s
-        return (owned * work_s - cores * lent_s) / step_s if step_s else owned
+        return cores * (needed_s - lent_s) / (self._work_s + own_s + self._waits_s - lent_s or 1)
+
+    def left(self, record: RunRecord, table: CoreTable) -> int:
+        """The analysis's share of a malleable gang's cores, as of the last fence."""
+        return round(max(0.0, self._share) * sharing.cores_for(record, table))
+
+    def note_tail(self, step: int, cores: int) -> None:
+        """The pause ends before that step's analysis, whose last tasks keep so many cores."""
+        self._tail = step, max(cores, 1)
 
     def may_overlap(self, table: CoreTable) -> bool:
         """Whether a turn could begin at once, with the analysis going on in its waits."""
@@ -93,7 +116,8 @@ class Division:
         self, figures: Figures, step_s: float, tell: Callable[[Offer | Recall], None] | None
     ) -> None:
         """Cores move only in a turn that there is a way to `tell`."""
-        self._share = figures.analysis_cores / (figures.cores or 1)
+        self._mostly_waits = figures.lending_cores > _WAITS_AMPLE * figures.cores
+        self._share = figures.analysis_cores / (figures.cores or 1) * (not self._mostly_waits)
         self._following = Following(step_s, tell, self._wake) if tell else None
 
     def on_vacated(self, core: int) -> None:
@@ -105,7 +129,7 @@ class Division:
             self._may_lend = False
             self._out.append(Log(f"run {run}: {_NO_LOANS}"))
         has_waits = turn.waits_s > _WAITS_MIN * turn.usage.wall_s
-        self._work_s, self._waits_s = turn.usage.useful_s, turn.waits_s
+        self._work_s, self._waits_s, self._turn_s = turn.usage.useful_s, turn.waits_s, turn.turn_s
         self._waiting = turn.waits_s / (turn.turn_s or 1) * has_waits
 
     def _may_suspend(self, record: RunRecord) -> bool:
@@ -117,14 +141,17 @@ class Division:
         return table.overdue[record.id] > 0 and not self.do_waits_suffice
 
     def _lent(self) -> float:
-        return _LOANS_YIELD * self._waiting * self._lane.has_guests
+        return _LOANS_YIELD * self.lending
 
     def _allowed(self, record: RunRecord, table: CoreTable) -> int:
         """The cores that the ranks leave to the analysis, if it has tasks for them."""
         if not (self._following and record.spec.policy.lends):
             return 0
-        share = 1.0 if self.is_overdue else max(0.0, self._share)
-        return round(share * sharing.cores_for(record, table))
+        if self.is_overdue:
+            return sharing.cores_for(record, table)
+        step, cores = self._tail
+        is_late = self._analysis.computed_through() < step and not self._mostly_waits
+        return max(self.left(record, table), cores * is_late)
 
     def _tasks(self, table: CoreTable) -> int:
         """Those of the analysis that could use a core which the ranks leave."""

@@ -223,6 +223,7 @@ class Gang:
             return False
         cores = sum(owned[tenant] for tenant in analysis.family)
         shares = self._lane.is_malleable and cores > 1 and not self.division.is_overdue
+        shares = shares and self.division.left(self.record, table) > 0
         fills_waits = self.division.may_overlap(table)
         if fills_waits and self.division.do_waits_suffice:
             return True  # All nodes would stand still for this one's last tasks.
@@ -231,9 +232,12 @@ class Gang:
         spare = max(0, cores - rows)
         busy = running[analysis.tenant] - analysis.short.idle - spare
         limit_s = sharing.patience_s(self.division.is_overdue, stint.figures.turn_s)
+        limit_s = max(limit_s, sharing.MOVES_S * self._lane.is_malleable)
         wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, limit_s, now)
         if wait_s:
             self._out.append(SettleAgain(wait_s))
+        elif wait_s == 0:
+            self.division.note_tail(stint.step - 1 - (shares or fills_waits), busy)
         return wait_s == 0
 
     def _declare_ready(self, stint: Stint, table: CoreTable) -> None:
@@ -249,6 +253,7 @@ class Gang:
             is_shared=table.granted != [record.id],
             cores=cores,
             analysis_cores=self.division.needs(record, table),
+            lending_cores=self.division.lending,
         )
         stint.on(Event.READY)
         stint.turns += 1

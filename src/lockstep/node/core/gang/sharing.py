@@ -21,6 +21,9 @@ _FIRST_STEP_S = 3.0  # A guess, for the first launch. Short steps lose little be
 _SHORT_STEP_S = 2.0
 """After a longer one, a pause costs little and brings its result much sooner."""
 
+MOVES_S = 0.05
+"""What a malleable gang loses at least, if it gives up a core and takes it back."""
+
 FENCE_S = 0.02
 """For so long, a gang that makes no pause keeps its rows while it waits for its other nodes."""
 
