@@ -87,6 +87,13 @@ def test_large_pieces_are_shared_out_once():
     assert spread(nbytes, owners, cores, balancer) == owners
 
 
+def test_pieces_that_are_known_to_be_large_are_shared_out_from_the_start():
+    story = GangStory(ranks=32, state_bytes=1000, ranks_max=99)
+    story.owners[RUN].topology = Topology(weights=bytes([255] * 8 + [0] * 24))
+    story.run_until(lambda: RUN in story.audit.records and story.record.plan.layouts)
+    assert len({story.record.plan.layouts[0].owner(each) for each in range(8)}) >= 3
+
+
 def test_no_node_gets_all_the_empty_pieces():
     nbytes, cores = [4 << 20] * 100 + [0] * 156, {f"n{each}": 3 for each in range(32)}
     owners = spread(nbytes, [], cores, Balancer(Geometry(Topology(), 256)))

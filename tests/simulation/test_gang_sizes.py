@@ -4,6 +4,8 @@ import math
 
 import pytest
 
+from lockstep.controller.core.sharing.packing import PackingRequest, seat
+from tests.sharing.test_queue import Floor
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
 from tests.simulation.stories import RUN
@@ -129,3 +131,25 @@ def test_a_node_that_heals_takes_the_place_of_its_spare():
     story.begin(faults.cut_from_all, 10, first := story.holders()[0], "both")
     story.finish()
     assert story.sizes == [1, 1, 1] and [*story.loads] == [first.name]
+
+
+def test_gangs_that_lose_little_by_it_have_a_node_fewer_in_place_of_a_shared_one():
+    story = Sized(12, SLOW_S / 2, steps=99, states=1)
+    for other in ("second", "third"):
+        story.submit(other, story.gang(99, states=1))
+    story.wait(40)
+    crews = [name for record in story.audit.records.values() for name in record.plan.crew]
+    assert len(crews) == len({*crews}) == 8
+
+
+def test_a_crew_that_shrinks_keeps_the_nodes_that_have_its_partitions():
+    floor = Floor(4)
+    parties = {RUN: PackingRequest(2, 16, 0, [*floor.nodes], owners={"n02", "n03"})}
+    assert seat(parties, floor.nodes, set()) == {RUN: ["n02", "n03"]}
+
+
+def test_a_run_prefers_a_node_that_was_not_slow_and_that_no_other_is_still_leaving():
+    floor = Floor(4)
+    old = PackingRequest(1, 16, 0, ["n00"], owners={"n00", "n01"})
+    parties = {"old": old, RUN: PackingRequest(1, 16, 0, [])}
+    assert seat(parties, floor.nodes, {"n02"})[RUN] == ["n03"]

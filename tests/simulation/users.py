@@ -105,7 +105,7 @@ class Owner(Client):
     def __init__(self, world, run, spec):
         super().__init__(world, f"owner of {run}")
         self.run = run
-        self.status = None
+        self.status = self.topology = None
         self.refusal = ""  # The leader's last answer, if that was no status.
         self.holds = 0  # While above 0, a stopped run is left so.
         self.has_submitted = False  # For good, although the run may not have saved a step.
@@ -131,7 +131,7 @@ class Owner(Client):
                 assert isinstance(status, client.RunStatus), status
                 if (yield from self.upload(status)):
                     submit = client.Submit(self.run, self._spec)
-                    yield from self.ask(client.Resume(self.run))
+                    yield from self.ask(client.Resume(self.run, topology=self.topology))
             elif is_resumable(status.record) and not self.holds:
                 status = yield from self.ask(client.Prepare(self.run))
                 if isinstance(status, client.RunStatus) and (yield from self.upload(status)):

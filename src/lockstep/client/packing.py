@@ -57,6 +57,7 @@ _PARAMETERS_CHARS_MAX = 4096  # In a run's record. Its manifest always has them.
 _BESIDE_THE_PROGRAM = (  # Of a manifest.
     *("python", "packages", "with_main_part", "read_by_script", "copied", "imports"),
     *("pickle", "placeless_pickle", "snapshot_bytes", "remedies", "findings"),
+    *("step_core_s", "exchanges"),
 )
 NAMELESS = "program"
 _REFUSED = 65

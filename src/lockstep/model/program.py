@@ -34,6 +34,8 @@ class Grid:
     """
 
     shape: tuple[int, ...]
+    weights: tuple[float, ...] = field(default=(), repr=False, compare=False)
+    """Each partition's first size, in any unit. An elastic gang is then placed by them at once."""
 
     @property
     def size(self) -> int:

@@ -14,12 +14,15 @@ from lockstep.model.program import Grid, Program
 from lockstep.protocol.layout import Topology, pack_indices
 
 Indices = NDArray[np.int64]
+_WEIGHT_MAX = 255
 
 
 def topology_of(program: Program) -> Topology:
     count = program.partitions
     if isinstance(program.neighbours, Grid):
-        return Topology(grid=tuple(map(int, program.neighbours.shape)))
+        weights = np.array(program.neighbours.weights, float)
+        rough = np.rint(weights * _WEIGHT_MAX / (weights.max(initial=0) or 1)).clip(0).astype(int)
+        return Topology(tuple(map(int, program.neighbours.shape)), weights=bytes(rough.tolist()))
     around = [sorted(set(program.neighbours_of(each)) - {each}) for each in range(count)]
     sources = np.repeat(np.arange(count), [len(each) for each in around])
     targets = np.fromiter(itertools.chain.from_iterable(around), np.int64)

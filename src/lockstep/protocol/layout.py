@@ -20,6 +20,7 @@ class Topology(Struct, frozen=True, omit_defaults=True):
 
     grid: tuple[int, ...] = ()  # They are the cells of a periodic grid of this shape.
     order: bytes = b""  # Or all their numbers, packed, in an order that keeps neighbours close.
+    weights: bytes = b""  # If they are known: each one's first size, in a byte.
 
 
 class Layout(Struct, frozen=True, dict=True):

@@ -208,3 +208,11 @@ def test_a_run_keeps_its_uneven_cells_through_a_resume_and_for_pictures(tmp_path
     assert max(len(piece["ids"]) for piece in stored) < len(positions) / 2
     *_, expected = lockstep.run_inline(path)
     assert rendering.render(stored, keys)["frame"] == expected["frame"]
+
+
+def test_an_uneven_input_says_how_many_atoms_each_cell_has(tmp_path):
+    positions = harness.jostled((12, 12, 12), 1.6)[0] + [2, 34, 2]
+    keys = {"input": harness.write_data(tmp_path / "a.data", positions, [64.0] * 3)}
+    grid = harness.load(tmp_path, **keys, grid=[2, 2, 2], steps=1).neighbours
+    assert grid.weights[grid.partition((0, 1, 0))] > 0.7 * len(positions)
+    assert sum(grid.weights) == pytest.approx(len(positions))

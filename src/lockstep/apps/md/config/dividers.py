@@ -38,9 +38,19 @@ def choose(system: System, source: Source) -> Dividers:
         _edges(census.sum(axis=(axis - 2, axis - 1)), even[axis], _WIDTH_MIN * system.cutoff / side)
         for axis, side in enumerate(system.lengths)
     ]
-    if _fullest(census, even) <= max(_FULL, _GAIN_MIN * _fullest(census, uneven)):
+    if _counts(census, even).max() <= max(_FULL, _GAIN_MIN * _counts(census, uneven).max()):
         return ()
     return tuple(tuple(each[1:-1].tolist()) for each in uneven)
+
+
+def weighted_grid(system: System, source: Source) -> lockstep.Grid:
+    """With each cell's atoms, if the run is new and its input says where they lie."""
+    if lockstep.earlier_identity() or source.is_resumed or (census := source.census()).size == 1:
+        return system.grid
+    shape = system.grid.shape
+    inner = system.dividers or [np.arange(1, count) / count for count in shape]
+    counts = _counts(census, [np.array([0, *each, 1]) for each in inner])
+    return lockstep.Grid(shape, tuple(counts.ravel().tolist()))
 
 
 def _edges(counts: Reals, even: Reals, width_min: float) -> Reals:
@@ -51,9 +61,9 @@ def _edges(counts: Reals, even: Reals, width_min: float) -> Reals:
     return np.asarray(even + (edges - even) * (room / wanted if room < wanted else 1)).round(6)
 
 
-def _fullest(census: Reals, edges: list[Reals]) -> float:
-    """The most atoms in a cell."""
+def _counts(census: Reals, edges: list[Reals]) -> Reals:
+    """The atoms in each cell."""
     for count, each in zip(census.shape, edges, strict=True):
         overlaps = np.diff((each * count - np.arange(count)[:, None]).clip(0, 1))
         census = np.tensordot(census, overlaps, (0, 0))
-    return float(census.max())
+    return census

@@ -5,6 +5,7 @@ import json
 import math
 
 import lockstep
+from lockstep.apps.analysis.settings import settings_of_views
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System, periodic_axes
 from lockstep.apps.atoms.units import UNITS
@@ -29,6 +30,7 @@ _NODE_S = 8 * _CORE_S  # A node with less would cost more in links than it adds.
 _NODE_CORES = 32
 _LINKED_S, _LINKED_STEP_S = 1.5e-4, 5e-3  # So would any further one, or with less in a whole step.
 _ANALYSIS_S = 2e-6  # For an atom, with saving it.
+_PIXEL_S = (3e-7, 3e-6)  # With the usual shadows, and with those of a given reach.
 _RENEWALS = 0.25  # Exchanges in a timestep, for votes and new lists.
 
 
@@ -87,6 +89,15 @@ def cores_max(system: System, cost_s: float, timesteps_per_step: int, settings: 
 
 def step_core_s(system: System, cost_s: float, timesteps_per_step: int) -> float:
     return cost_s * timesteps_per_step + system.atoms * _ANALYSIS_S
+
+
+def frames_core_s(settings: Settings) -> float:
+    """In a step. They can outweigh a small system's timesteps."""
+    views = (each for each in settings_of_views(settings.analysis).values() if each.frame_every)
+    return sum(
+        e.width * e.height * _PIXEL_S[e.occlusion_distance is not None] / e.frame_every
+        for e in views
+    )
 
 
 def exchanges(potential: Potential, has_sums: bool, timesteps_per_step: int) -> float:

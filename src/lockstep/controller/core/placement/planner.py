@@ -302,11 +302,19 @@ class Planner:
         if record.spec.ranks_max:
             clocks = {name: self._clocks[name] if self._steers(record) else 1.0 for name in crew}
             nodes = gangs.choose_nodes(record.spec, before, cores, speeds, clocks, returned)
-            return gangs.spread(self.costs.nbytes, before, nodes, self.balancer_of(record))
+            return gangs.spread(self._nbytes(record), before, nodes, self.balancer_of(record))
         if record.spec.independent:
             costs = self.costs.on_reference(self._clocks)
             return gangs.deal(costs, before, cores, speeds, returned)
         return gangs.place(record.spec.partitions, before, cores, speeds, returned)
+
+    def _nbytes(self, record: RunRecord) -> Sequence[int]:
+        """Of each piece. To learn them from the first step costs an uneven gang a launch."""
+        weights = record.plan.topology.weights
+        if self.costs.steps_seen or not any(weights):
+            return self.costs.nbytes
+        unit = record.spec.snapshot_bytes // sum(weights) or 1
+        return [each * unit for each in weights]
 
     def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:
         """Partitions leave a node only once enough of the crew has loaded to hold them."""

@@ -185,6 +185,8 @@ def _with_topology(record: RunRecord, topology: Topology) -> RunRecord | str:
         return f"a {grid} grid does not have the run's {count} partitions"
     if order and (len(order) % 2 or sorted(unpack_indices(order)) != list(range(count))):
         return "the order of a run's partitions must name each of them once"
+    if len(topology.weights) not in (0, count):
+        return f"the run has {count} partitions, and {len(topology.weights)} weights"
     if topology == record.plan.topology:
         return record
     plan = structs.replace(record.plan, serial=record.revision + 1, topology=topology)
