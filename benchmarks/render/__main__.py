@@ -47,7 +47,7 @@ def render(renderer: frame.Renderer, positions: np.ndarray) -> bytes:
     camera, look = renderer.camera, renderer.look
     types, colours = np.ones(len(positions), np.int32), np.full(len(positions), 0x4F8FDB)
     area = np.array([[0, 0], [camera.width, camera.height]])
-    strips = list(itertools.pairwise(renderer.cut(positions, area)))
+    strips = list(itertools.pairwise(renderer.cut(len(positions), area)))
     scenes = frame.stage(positions, types, colours, NO_HALO, (0.5,), camera, look, strips)
     tiles = {band: [] for band in renderer.bands}
     for scene, strip in zip(scenes, strips, strict=True):

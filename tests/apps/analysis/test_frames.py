@@ -146,10 +146,10 @@ def test_defaults_suit_any_box(count, length, grid):
 def test_more_atoms_make_more_tasks():
     system, settings = system_of(100), AnalysisSettings(width=1920, height=1080)
     renderer = frame.Renderer(system, settings, Distances(system, settings))
-    positions = np.random.default_rng(0).random((1_000_000, 3)) * 100
     area = np.array([[400, 20], [1500, 1060]])
-    few, some, many = (len(renderer.cut(positions[:n], area)) - 1 for n in (100, 50_000, None))
+    few, some, many = (len(renderer.cut(n, area)) - 1 for n in (100, 50_000, 1_000_000))
     assert 1 == few < some < many
+    assert {*renderer.cut(50_000, area)[1:-1]} <= {band.top for band in renderer.bands}
 
 
 def test_a_run_compiles_nothing_after_warm_up():
@@ -245,3 +245,13 @@ def test_a_covered_pixel_travels_as_under_six_bytes(monkeypatch):
     image = pixels_of(analyse(system_of(6), liquid(6), legend=False, **PLAIN))
     covered = image.any(axis=-1).sum()
     assert 4 * covered < sum(tile.nbytes for some in tiles[2:] for tile in some) < 6 * covered
+
+
+def test_a_frame_of_many_tasks_is_declared_without_reading_the_atoms(monkeypatch):
+    """So its graph can serve later steps."""
+    read, value = [], lockstep.Block.value
+    monkeypatch.setattr(
+        lockstep.Block, "value", property(lambda b: read.append(b) or value.fget(b))
+    )
+    monkeypatch.setattr(frame, "TASK_S", 5e-4)
+    assert analyse(system_of(22, (2, 1, 1)), droplets(22))["frame"] and not read

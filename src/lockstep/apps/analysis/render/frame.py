@@ -132,9 +132,10 @@ class Renderer:
         is_stored = self.camera.width * self.camera.height >= STORED_FROM_PIXELS
         if is_stored and step.partition not in teams.rooted:
             step.store([])  # All must, or none.
+        blank = [] if tiles or not crossed else [composite([], self.bands[0])]
         for number in sorted({*crossed, *teams.rooted.get(step.partition, ())}):
             band, team = self.bands[number], teams.of_band[number]
-            merged = _composite(step, self._name, band, team, tiles.get(band, []))
+            merged = _composite(step, self._name, band, team, tiles.get(band, blank))
             if step.partition == team.root:
                 given = merged, band, self.camera, self.look, box
                 if is_stored:
@@ -152,35 +153,26 @@ class Renderer:
         has_alpha = self.look.background == TRANSPARENT
         return join_bands(finished, self.camera.width, self.camera.height + rows, has_alpha)
 
-    def cut(self, positions: Array, area: Array, crowd: float = 0) -> list[int]:
-        """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips.
-
-        The positions are those of its piece, and only a guess if that is not its cell's.
-        A `crowd` of so many atoms may shade each.
-        """
-        camera, (top, bottom) = self.camera, area[:, 1].tolist()
-        if (count := self._count_strips(len(positions), area, crowd)) < 2:
-            return [top, bottom] * count
-        sample = positions[:: len(positions) // 4096 + 1]
-        rows = camera.project(camera.transform(sample))[:, 1]
-        rows = np.append(rows[(rows > top) & (rows < bottom)], [top, bottom])
-        return sorted(
-            {top, bottom, *np.quantile(rows, np.arange(count) / count).astype(int).tolist()}
-        )
+    def cut(self, atoms: int, area: Array, crowd: float = 0) -> list[int]:
+        """The rows at which to cut a partition's tile into tasks. A `crowd` may shade each atom."""
+        (left, top), (right, bottom) = area.tolist()
+        if top == bottom or not atoms:
+            return []
+        discs = atoms * math.pi * (max(self._radii) * self._scale + 0.5) ** 2
+        pixels = min(discs, (right - left) * (bottom - top))
+        cost_s = atoms * _ATOM_S + pixels * (_PIXEL_S + crowd * _BLOCKER_S)
+        if (count := round(cost_s / TASK_S)) < 2:
+            return [top, bottom]
+        rows = math.ceil((bottom - top) / count)
+        if not (bands := round(rows / self._band_rows)):
+            return [*range(top, bottom, rows), bottom]
+        rows = bands * self._band_rows  # A band's tile then needs no compositing here.
+        return [top, *range(top - top % self._band_rows + rows, bottom, rows), bottom]
 
     def bands_of(self, top: int, bottom: int) -> tuple[list[Band], list[int]]:
         """The bands that a strip crosses, and the rows that divide it among them."""
         bands = [band for band in self.bands if band.top < bottom and band.bottom > top]
         return bands, [top, *(band.top for band in bands[1:]), bottom]
-
-    def _count_strips(self, atoms: int, area: Array, crowd: float) -> int:
-        (left, top), (right, bottom) = area.tolist()
-        if top == bottom or (self._is_placed and not atoms):
-            return 0
-        pixels = (right - left) * (bottom - top)
-        discs = atoms * math.pi * (max(self._radii) * self._scale + 0.5) ** 2
-        cost_s: float = atoms * _ATOM_S + min(discs, pixels) * (_PIXEL_S + crowd * _BLOCKER_S)
-        return max(round(cost_s / TASK_S), 1)
 
     @property
     def _scale(self) -> float:
@@ -197,13 +189,13 @@ class Renderer:
         halo: Any,
         sticks: Any,
     ) -> dict[Band, list[Any]]:
+        # To read the positions would spoil the graph for later steps.
         most, reach = step.rows_at_most(snapshot.POSITIONS), self.look.occlusion_distance
+        if not self._is_placed:  # Its piece may be nothing like its cell.
+            most = max(most, system.atoms // step.partitions, 1)
         sides = np.diff(system.bounds(step.partition), axis=0)[0, : system.dimensions]
         crowd = min(most * math.prod((1.5 * reach / sides).tolist()), system.atoms)
-        count = self._count_strips(most, area, crowd)
-        cuts = area[:, 1].tolist() * count
-        if count > 1:  # To read the positions spoils the graph for later steps.
-            cuts = self.cut(step.snapshot(snapshot.POSITIONS).value, area, crowd)
+        cuts = self.cut(most, area, crowd)
         if not (strips := list(itertools.pairwise(cuts))):
             return {}
         # Strips that are thinner than the shadows share a scene, which then travels only once.
