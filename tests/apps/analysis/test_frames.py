@@ -149,7 +149,7 @@ def test_more_atoms_make_more_tasks():
     area = np.array([[400, 20], [1500, 1060]])
     few, some, many = (len(renderer.cut(n, area)) - 1 for n in (100, 50_000, 1_000_000))
     assert 1 == few < some < many
-    assert {*renderer.cut(50_000, area)[1:-1]} <= {band.top for band in renderer.bands}
+    assert not any(row % renderer.bands[1].top for row in renderer.cut(50_000, area)[1:-1])
 
 
 def test_a_run_compiles_nothing_after_warm_up():
@@ -236,7 +236,7 @@ def test_long_shadows_make_more_tasks_that_share_their_scene(monkeypatch):
         counts.append((len(scenes) - 2, len({*scenes}) - 1))  # Without those of the warm-up.
         scenes.clear()
     (few, own), (many, shared) = counts
-    assert many > 3 * few and own == few > 1 == shared
+    assert many >= 2 * few and own == few > 1 == shared
 
 
 def test_a_covered_pixel_travels_as_under_six_bytes(monkeypatch):

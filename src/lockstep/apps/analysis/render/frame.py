@@ -129,21 +129,14 @@ class Renderer:
         teams = _teams(self.camera, system, reach, self._band_rows, self._name)
         top, bottom = areas[step.partition, :, 1].tolist()
         crossed = range(top // self._band_rows, math.ceil(bottom / self._band_rows))
-        is_stored = self.camera.width * self.camera.height >= STORED_FROM_PIXELS
-        if is_stored and step.partition not in teams.rooted:
-            step.store([])  # All must, or none.
+        rooted, merged = teams.rooted.get(step.partition, []), {}
         blank = [] if tiles or not crossed else [composite([], self.bands[0])]
-        for number in sorted({*crossed, *teams.rooted.get(step.partition, ())}):
+        for number in sorted({*crossed, *rooted}):
             band, team = self.bands[number], teams.of_band[number]
-            merged = _composite(step, self._name, band, team, tiles.get(band, blank))
-            if step.partition == team.root:
-                given = merged, band, self.camera, self.look, box
-                if is_stored:
-                    chunk, *checks = finish_band.options(outputs=3)(*given)
-                    done = png.Compressed(step.store(chunk), *checks)
-                else:
-                    done = finish_band(*given)
-                step.send(("finished", self._name, band.top), done, 0)
+            merged[number] = _composite(step, self._name, band, team, tiles.get(band, blank))
+        finished = self._declare_finish(step, {self.bands[n]: merged[n] for n in rooted}, box)
+        for number, done in zip(rooted, finished, strict=True):
+            step.send(("finished", self._name, self.bands[number].top), done, 0)
         if step.partition:
             return None
         pairs = zip(self.bands, teams.of_band, strict=True)
@@ -212,6 +205,17 @@ class Renderer:
             for band, part in zip(bands, parts, strict=True):
                 tiles.setdefault(band, []).append(part)
         return tiles
+
+    def _declare_finish(
+        self, step: lockstep.AnalysisStep, tiles: dict[Band, list[Any]], box: Prism | None
+    ) -> Any:
+        """A block for each of these bands. If the frame is stored, all partitions must call it."""
+        calls = [(its, band, self.camera, self.look, box) for band, its in tiles.items()]
+        if self.camera.width * self.camera.height < STORED_FROM_PIXELS:
+            return [finish_band(*each) for each in calls]
+        done = [finish_band.options(outputs=3)(*each) for each in calls]
+        stored = step.store([chunk for chunk, *_ in done])
+        return done and name_bands.options(outputs=len(done))(stored, [each[1:] for each in done])
 
     def warm_up(self, system: System, positions: Array, types: Array, halo: Halo) -> None:
         band = self.bands[0]
@@ -342,6 +346,11 @@ def finish_band(
         first, last = np.searchsorted(edges[:, 0], np.multiply(band[:2], band.width))
         tiles = [*tiles, edges[first:last].ravel()]
     return png.compress(fragments.resolve(tiles, band, look.background))
+
+
+@lockstep.task
+def name_bands(chunks: list[lockstep.Stored], checks: list[list[int]]) -> list[png.Compressed]:
+    return [png.Compressed(chunk, *its) for chunk, its in zip(chunks, checks, strict=True)]
 
 
 @lockstep.task
