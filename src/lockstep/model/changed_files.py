@@ -6,45 +6,21 @@ step is saved already and must stay publishable. So it gets both files, and stop
 
 import operator
 import stat
-from collections import defaultdict
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
 from lockstep.errors import RUN_FAILED
 from lockstep.model.builder import Block, Builder
+from lockstep.model.claims import Verdict, Verdicts, claims_in, paired, settle
 from lockstep.model.packs import Chunks
 from lockstep.model.publishing import File
 from lockstep.model.step import AnalysisStep, Piece
 from lockstep.model.storing import Stored
 from lockstep.protocol import file_changes
-from lockstep.protocol.file_changes import Change, Changes, Claim, Claims
+from lockstep.protocol.file_changes import Change, Changes
 from lockstep.protocol.gang import CHANGES, FOLDER, INDEX, PACK, WHOLE_FILES
 from lockstep.protocol.saved_folder import Index, WholeFiles, digest_of
-
-
-class _Claimant(NamedTuple):
-    partition: int
-    claim: Claim
-    has_changed: bool  # In this step.
-
-    def rank(self) -> tuple[int, bytes, bool, int, bytes]:
-        """As `Entry.rank`."""
-        nbytes, digest = self.claim[:2]
-        return max(nbytes, 0), digest * (nbytes > 0), self.has_changed, nbytes, digest
-
-
-class _Verdict(NamedTuple):
-    writer: int  # The partition whose file later ranks find.
-    is_clash: bool = False
-    is_whole: bool = False  # Its change would not fit what others have published.
-
-
-_Verdicts = dict[bytes, _Verdict]
-_Claims = tuple[int, set[bytes], bytes]
-"""A partition, the names that it has changed in this step, and all its claims, still packed."""
-_NO_CLAIM = Claim(-2, b"", False)
 
 
 def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
@@ -77,46 +53,12 @@ def declare(recorder: Builder, step: AnalysisStep, piece: Piece) -> None:
         task.builtin = True
 
 
-def claims_in(partition: int, packed: Any) -> list[_Claims]:
-    if packed is None:
-        return []
-    own = msgspec.msgpack.decode(packed, type=Claims)
-    return [(partition, {each.name for each in own.changes}, bytes(own.claims))]
-
-
-def settle(everyone: list[_Claims]) -> _Verdicts:
-    by_name = defaultdict[bytes, list[_Claimant]](list)
-    touched = {name for _, changed, _ in everyone for name in changed}
-    for partition, changed, packed in everyone if touched and everyone[1:] else ():
-        claims = msgspec.msgpack.decode(packed, type=dict[bytes, Claim])
-        for name in changed.union(filter(touched.__contains__, claims)):
-            by_name[name].append(_Claimant(partition, claims.get(name, _NO_CLAIM), name in changed))
-    return {
-        name: _verdict_on([each for each in all_ if each.claim != _NO_CLAIM] or all_[:1])
-        for name, all_ in sorted(by_name.items())
-        if all_[1:]
-    }
-
-
-def _verdict_on(claimants: list[_Claimant]) -> _Verdict:
-    """All may open or remove a file that one writes, and all may write the same."""
-    writer = max(claimants, key=_Claimant.rank)
-    others = [each.claim for each in claimants if each.claim[:2] != writer.claim[:2]]
-    if any(each.nbytes > 0 or writer.claim.builds_on_earlier for each in others):
-        return _Verdict(writer.partition, is_clash=True, is_whole=True)
-    for each in claimants:
-        if each.claim[:2] == writer.claim[:2] and not each.has_changed:  # It is published already.
-            return _Verdict(each.partition)
-    is_late = writer.claim.is_new and not all(each.is_new for each in others)
-    return _Verdict(writer.partition, is_whole=is_late and writer.claim.nbytes > 0)
-
-
 def _share_of(
-    partition: int, packed: Any, state: dict[str, Any], verdicts: _Verdicts
+    partition: int, packed: Any, state: dict[str, Any], verdicts: Verdicts
 ) -> tuple[list[Change], list[bytes]]:
     if packed is None:
         return [], []
-    own, alone = msgspec.msgpack.decode(packed, type=Changes), _Verdict(partition)
+    own, alone = msgspec.msgpack.decode(packed, type=Changes), Verdict(partition)
     share = [pair for pair in paired(own) if verdicts.get(pair[0].name, alone) == alone]
     for name, claim in own.claims.items():
         if (verdict := verdicts.get(name, alone)).is_whole and claim.nbytes > 0:
@@ -125,16 +67,6 @@ def _share_of(
             facts = digest_of(data), len(data), bool(mode & stat.S_IXUSR), ((0, len(data)),)
             share.append((Change(file_changes.with_suffix(name, suffix), *facts), data))
     return [change for change, _ in share], [data for _, data in share]
-
-
-def paired(own: Changes) -> Iterator[tuple[Change, bytes]]:
-    parts = filter(None, own.data)
-    for change in own.changes:
-        its, left = [], change.given_bytes
-        while left:
-            its.append(next(parts))
-            left -= len(its[-1])
-        yield change, b"".join(its)
 
 
 def _saved_file(state: dict[str, Any], name: bytes) -> tuple[bytes, int]:
@@ -151,7 +83,7 @@ def _with_data(changes: list[Change], data: list[Stored]) -> list[tuple[Change, 
     return [*zip(changes, data, strict=True)]
 
 
-def _as_values(changed: list[tuple[Change, Stored]], verdicts: _Verdicts) -> dict[str, Any]:
+def _as_values(changed: list[tuple[Change, Stored]], verdicts: Verdicts) -> dict[str, Any]:
     if not changed:
         return {}
     changed = sorted(changed, key=lambda pair: (not pair[0].source, pair[0].name))

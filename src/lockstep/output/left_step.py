@@ -9,7 +9,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.model import changed_files
+from lockstep.model import claims
 from lockstep.output import folder
 from lockstep.protocol import file_changes
 from lockstep.protocol.file_changes import Change, Changes
@@ -27,16 +27,14 @@ def join(out: Path) -> bool:
     target = file_in(out)
     paths = {int(each.suffix[1:]): each for each in target.parent.glob(f"{target.stem}.[0-9]*")}
     packed = {partition: path.read_bytes() for partition, path in sorted(paths.items())}
-    verdicts = changed_files.settle(
-        [c for at, its in packed.items() for c in changed_files.claims_in(at, its)]
-    )
+    verdicts = claims.settle([c for at, its in packed.items() for c in claims.claims_in(at, its)])
     changed: list[tuple[Change, bytes]] = []
     for partition, its in packed.items():
         own = msgspec.msgpack.decode(its, type=Changes)
         unchanged = {
             n: (Change(n, c.digest, c.nbytes, False, ()), b"") for n, c in own.claims.items()
         }
-        pairs = {change.name: (change, data) for change, data in changed_files.paired(own)}
+        pairs = {change.name: (change, data) for change, data in claims.paired(own)}
         for name, (change, data) in (unchanged | pairs).items():
             if not (verdict := verdicts.get(name)) or verdict.writer == partition:
                 changed += [(change, data)] * (name in pairs)

@@ -26,6 +26,7 @@ EXITED = "LAMMPS has called `exit`"
 """How the error of a command begins that would have ended the process."""
 
 _PAGE_BYTES = 4096
+_BATCH_PAGES = 128  # Their copy stays in the processor's cache.
 _SCRATCH_MAX = 16  # As in native.c.
 _PRESENT_OR_SWAPPED = np.uint64(62)  # The two highest bits of an entry of /proc/self/pagemap.
 
@@ -459,8 +460,11 @@ def _pages_in_use(heap: NDArray[np.int64], among: NDArray[np.bool_]) -> NDArray[
         with pagemap.open("rb") as file:
             entries = np.frombuffer(os.pread(file.fileno(), 8 * count, offset), np.uint64)
         is_used &= (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
-    for start, stop in np.flatnonzero(np.diff(is_used, prepend=False, append=False)).reshape(-1, 2):
-        is_used[start:stop] = np.bitwise_or.reduce(heap[start:stop], axis=1)
+    numbers = np.flatnonzero(is_used)
+    doubtful = numbers[(heap[numbers, 0] | heap[numbers, 1]) == 0]  # Most show it at their start.
+    for at in range(0, len(doubtful), _BATCH_PAGES):
+        batch = doubtful[at : at + _BATCH_PAGES]
+        is_used[batch] = np.bitwise_or.reduce(heap[batch], axis=1)
     return np.flatnonzero(is_used)
 
 
