@@ -75,7 +75,7 @@ def add_whole_files(holding: Holding, packed: bytes) -> None:
 def add_local_files(holding: Holding, written: Path, first_step: int, spare: Path) -> None:
     """As far as the notes tell, without what the steps from `first_step` on have done."""
     (notes_of(written) / "written.lock").touch()  # The client then puts the old files away.
-    stamps = dict(versions.scan(os.fsencode(written)))
+    stamps = versions.scan(os.fsencode(written))
     lengths, entries = _lengths_to_go_back_to(written, first_step), dict[bytes, Entry]()
     for name, stamp in stamps.items():
         path, length = written / os.fsdecode(name), lengths.get(os.fsdecode(name))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable
 from lockstep import durable
 from lockstep.model.packs import shelf
 from lockstep.protocol.record import LAG_STEPS_MAX
-from lockstep.protocol.saved_folder import Index, Pack, digest_of
+from lockstep.protocol.saved_folder import DIGEST_BYTES, Index, Pack, digest_of
 
 PACK_BYTES = 2 << 20
 IN_PIECES_BYTES_MAX = 64 << 20
@@ -81,11 +81,12 @@ class Holding:
         `read_again` gives a chunk of a file in the folder, by its number.
         """
         entries = (*self.index.entries.items(), *self.index.marked.items())
-        needed = {
-            digest: (name, number)
-            for name, entry in entries
-            for number, digest in enumerate(entry.digests() if entry else ())
-        }
+        needed: dict[bytes, tuple[bytes, int]] = {}
+        for name, entry in entries:
+            if entry and len(entry.chunks) == DIGEST_BYTES:  # As most are.
+                needed[entry.chunks] = name, 0
+            elif entry:
+                needed |= {digest: (name, at) for at, digest in enumerate(entry.digests())}
         self._loose = {digest: chunk for digest, chunk in self._loose.items() if digest in needed}
         for name, pack in [*self.index.packs.items()]:
             live = {digest: nbytes for digest, nbytes in pack.chunks.items() if digest in needed}
@@ -105,6 +106,8 @@ class Holding:
             self._open = self._pack(self._loose, may_shelve=False) if self._loose else ""
 
     def _fill_packs(self) -> None:
+        if sum(map(len, self._loose.values())) < PACK_BYTES:
+            return
         chunks, nbytes = {}, 0
         for digest, chunk in [*self._loose.items()]:
             chunks[digest], nbytes = chunk, nbytes + len(chunk)

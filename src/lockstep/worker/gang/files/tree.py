@@ -133,8 +133,10 @@ class Tree:
         return began
 
     def _named(self, top: Path) -> dict[bytes, Stamp]:
-        found, prefix = {}, self._prefix
-        for name, stamp in versions.scan(os.fsencode(top)):
+        found, prefix, stamps = {}, self._prefix, versions.scan(os.fsencode(top))
+        if not prefix:
+            return stamps
+        for name, stamp in stamps.items():
             if name.startswith(prefix):
                 found[name[len(prefix) :]] = stamp
             elif not prefix.startswith(name + b"/"):

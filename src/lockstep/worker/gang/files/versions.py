@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
+from msgspec import Struct
 
 from lockstep.protocol.file_changes import Spans
 from lockstep.protocol.gang import WORKING_PREFIX
@@ -26,7 +27,7 @@ _GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
 _SKIPPED = (WORKING_PREFIX.encode(), b"__pycache__")
 
 
-class Stamp(NamedTuple):
+class Stamp(Struct, frozen=True, gc=False):
     """No program can change a file and keep its stamp, unless it has that file open already."""
 
     mode: int
@@ -35,11 +36,6 @@ class Stamp(NamedTuple):
     nbytes: int
     changed_ns: int
     touched_ns: int
-
-    @classmethod
-    def of(cls, found: os.stat_result) -> "Stamp":
-        sizes = found.st_mode, found.st_ino, found.st_nlink, found.st_size
-        return cls(*sizes, found.st_mtime_ns, found.st_ctime_ns)
 
 
 class Sample(NamedTuple):
@@ -61,17 +57,31 @@ class Version(NamedTuple):
 ABSENT = Version()
 
 
-def scan(folder: bytes, prefix: bytes = b"") -> Iterator[tuple[bytes, Stamp]]:
-    """Files, links and folders, by their paths within it."""
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError):  # A monitor may be at work.
-        for each in [*os.scandir(folder)]:
-            with contextlib.suppress(FileNotFoundError):
-                stamp = Stamp.of(each.stat(follow_symlinks=False))
-                if stat.S_ISREG(stamp.mode) or stat.S_ISLNK(stamp.mode):
-                    yield prefix + each.name, stamp
-                elif stat.S_ISDIR(stamp.mode) and not each.name.startswith(_SKIPPED):
-                    yield prefix + each.name, stamp
-                    yield from scan(each.path, prefix + each.name + b"/")
+def scan(folder: bytes, prefix: bytes = b"") -> dict[bytes, Stamp]:
+    """Files, links and folders, by their paths within it. The ranks wait for it in every step."""
+    found = {}
+    gone = contextlib.suppress(FileNotFoundError, NotADirectoryError)  # A monitor may be at work.
+    with gone, contextlib.ExitStack() as stack:
+        stack.callback(os.close, fd := os.open(folder, os.O_PATH))
+        for name in os.listdir(folder):  # noqa: PTH208
+            try:
+                at = os.lstat(name, dir_fd=fd)
+            except FileNotFoundError:
+                continue
+            stamp = Stamp(
+                mode := at.st_mode,
+                at.st_ino,
+                at.st_nlink,
+                at.st_size,
+                at.st_mtime_ns,
+                at.st_ctime_ns,
+            )
+            if stat.S_ISREG(mode) or stat.S_ISLNK(mode):
+                found[prefix + name] = stamp
+            elif stat.S_ISDIR(mode) and not name.startswith(_SKIPPED):
+                found[prefix + name] = stamp
+                found |= scan(folder + b"/" + name, prefix + name + b"/")
+    return found
 
 
 def has_writer(fd: int) -> bool:

@@ -75,7 +75,7 @@ class Watch:
         self.stamps = stamps = self._tree.scan()
         twins, self._twins = self._twins, _twins(stamps)
         for name in self._stand_ins & stamps.keys() & before.keys():  # It may have been moved back.
-            before[name] = before[name]._replace(touched_ns=stamps[name].touched_ns)
+            before[name] = structs.replace(before[name], touched_ns=stamps[name].touched_ns)
         names = {name for name, stamp in stamps.items() if before.get(name) != stamp}
         names |= {name for name, _ in twins.items() ^ self._twins.items()}
         if any(n in self._stand_ins or self.is_stand_in(stamps[n]) for n in names & stamps.keys()):
