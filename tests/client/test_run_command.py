@@ -168,3 +168,9 @@ def test_a_broken_link_is_reported_and_a_closed_pipe_is_not(cli, run_file):
     process.stdout.close()
     process.stdout = None
     assert "Error" not in process.communicate(timeout=180)[1]
+
+
+def test_the_commands_of_a_client_start_without_numpy():
+    commands = ", ".join(f"lockstep.cli.{name}" for name in ("run", "runs", "results"))
+    code = f"import sys, {commands}; sys.exit('numpy' in sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)
