@@ -57,7 +57,7 @@ def warm_up(*jobs: Job) -> None:
         job()
 
 
-def fill_cache(*jobs: Job) -> None:
+def fill_cache(*jobs: Job, meanwhile: Job = lambda: None) -> None:
     """Has helpers do the jobs, since a node that finds no kernels compiles them on one core."""
     if (count := min(lockstep.parallel_processes(), _HELPERS_MAX + 1)) <= 2:
         return
@@ -65,6 +65,7 @@ def fill_cache(*jobs: Job) -> None:
     with contextlib.ExitStack() as helpers, contextlib.suppress(OSError):
         for _ in range(count):
             helpers.callback(_end, last := _fork(jobs))
+        meanwhile()
         while time.monotonic() < deadline:
             if os.waitid(os.P_PID, last, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 return

@@ -10,10 +10,13 @@ import lockstep
 from lockstep.apps.analysis import Analysis
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels import compiling, terms
+from lockstep.apps.kernels import compiling, exact_sums, noise, terms
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import neighbours
+from lockstep.apps.md.forces.learned import styles as learned
+from lockstep.apps.md.forces.pair_style import shim
 from lockstep.apps.md.forces.vectorised import stand_ins
+from lockstep.apps.md.integrate import couplings, dynamics, integrator
 from lockstep.apps.md.timestep import job, points, renewal, rounds
 
 
@@ -25,11 +28,16 @@ def compile_ahead(pair_style: str) -> None:
     if neighbours.within.is_cached():
         return
     kernels: list[Kernel[..., Any]] = [*rounds.KERNELS, *stand_ins.kernels_for(pair_style)]
+    modules = dynamics, integrator, couplings, noise, exact_sums
+    moving = (each for module in modules for each in vars(module).values())
+    kernels += [each for each in moving if isinstance(each, Kernel)]
+    needs_lammps = {*pair_style.split()}.isdisjoint(learned.NAMES)
     compiling.fill_cache(
         _warm_up_an_analysis,
         lambda: terms.load_calls(*renewal.CALLS),
         *(each.load for each in kernels),
         job.load_common_kernels,
+        meanwhile=lambda: needs_lammps and shim.compile_ahead(),
     )
 
 

@@ -240,8 +240,7 @@ class PairStyle(ManyBody):
     @contextlib.contextmanager
     def _instance(self, side: float) -> Iterator[Any]:
         """A new LAMMPS with the style and an empty box. Its errors become `StyleFailed`."""
-        with library.starting_mpi():
-            lammps = library.load().lammps(cmdargs=["-screen", "none", "-log", "none", "-nocite"])
+        lammps = library.quiet_instance()
         region = f"region box block 0 {side!r} 0 {side!r} 0 {side!r}"
         box = [f"units {self._units}", region, f"create_box {self._types} box"]
         with self._commands.lines() as lines:

@@ -104,6 +104,11 @@ def shared_folder() -> Path:
     return Path(load().__file__).parent / "share" / "lammps"
 
 
+def quiet_instance() -> Any:
+    with starting_mpi():
+        return load().lammps(cmdargs=["-screen", "none", "-log", "none", "-nocite"])
+
+
 @contextlib.contextmanager
 def starting_mpi() -> Iterator[None]:
     """MPICH waits for good if a dead process with this one's id has left its segment behind.

@@ -20,7 +20,7 @@ from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
 from lockstep.apps.md.forces import neighbours
 from lockstep.apps.md.forces.atoms import Atoms, Forces
-from lockstep.apps.md.forces.pair_style import compiler
+from lockstep.apps.md.forces.pair_style import compiler, library
 from lockstep.apps.md.forces.pair_style.builds import build_of
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
@@ -149,6 +149,12 @@ class Shim:
         )
         call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
         return function(self._lammps.lmp, ctypes.byref(call))
+
+
+def compile_ahead() -> None:
+    """Whoever needs it later meets any error again."""
+    with contextlib.suppress(LockstepError), library.quiet_instance() as lammps:
+        _load(lammps)
 
 
 def _load(lammps: Any) -> ctypes.CDLL:
