@@ -37,7 +37,7 @@ def compile_ahead(pair_style: str) -> None:
         lambda: terms.load_calls(*renewal.CALLS),
         *(each.load for each in kernels),
         job.load_common_kernels,
-        meanwhile=lambda: needs_lammps and shim.compile_ahead(),
+        meanwhile=shim.compile_ahead if needs_lammps else lambda: None,
     )
 
 

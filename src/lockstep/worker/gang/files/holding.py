@@ -82,11 +82,11 @@ class Holding:
         """
         entries = (*self.index.entries.items(), *self.index.marked.items())
         needed: dict[bytes, tuple[bytes, int]] = {}
-        for name, entry in entries:
+        for file, entry in entries:
             if entry and len(entry.chunks) == DIGEST_BYTES:  # As most are.
-                needed[entry.chunks] = name, 0
+                needed[entry.chunks] = file, 0
             elif entry:
-                needed |= {digest: (name, at) for at, digest in enumerate(entry.digests())}
+                needed |= {digest: (file, at) for at, digest in enumerate(entry.digests())}
         self._loose = {digest: chunk for digest, chunk in self._loose.items() if digest in needed}
         for name, pack in [*self.index.packs.items()]:
             live = {digest: nbytes for digest, nbytes in pack.chunks.items() if digest in needed}
