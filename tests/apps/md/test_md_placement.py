@@ -110,7 +110,7 @@ def test_noise_among_many_nodes_causes_few_cuts():
         cutting_s = 0.1 * (step - 1 in made)
         times = [tuning.Times(s, cutting_s=cutting_s) for s in random.lognormal(0, 0.15, 32)]
         if (record := record.after(times, cores)).is_uneven(cores):
-            record, made = record.for_other_cuts(), [*made, step]
+            record, made = record.for_other_cuts(len(record.costs_s)), [*made, step]
     assert len(made) < 15
 
 

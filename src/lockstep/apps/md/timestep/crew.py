@@ -26,9 +26,10 @@ Indices2 = Annotated[Indices, types.Array(types.int32, 2, "C")]
 Indices4 = Annotated[Indices, types.Array(types.int32, 4, "C")]
 Out3 = Annotated[Reals, types.Array(types.float64, 3, "C")]
 
-WORKER, SIZE, MEETING, ROUND, WAITED, STALLED = range(6)
+WORKER, SIZE, MEETING, ROUND, WAITED, STALLED, ABSENT = range(7)
 """The entries of `Crew.standing`. No meeting's or round's number comes again. Times are in ns."""
 
+_ABSENCE_NS = 1_000_000  # No look at the links takes so long, and no loan of the core.
 _NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
 
@@ -45,7 +46,7 @@ class Crew:
         self._folder, self.seats = folder, seats
         self.worker, self.size = seat, seats
         """Among those that work in this step."""
-        self.standing = np.array([seat, seats, 0, 0, 0, 0])
+        self.standing = np.array([seat, seats, 0, 0, 0, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._note_sizes = self.array("note sizes", (seats, LINE), np.int64)
         self._pads: dict[str, Any] = {}
@@ -66,7 +67,7 @@ class Crew:
     def muster(self, worker: int, size: int, turn: int) -> None:
         """Each `turn` is later than the last, which this worker may have sat out."""
         self.worker, self.size = worker, size
-        self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0, 0
+        self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0, 0, 0
 
     def meet(self) -> None:
         _meet(self.arrivals, self.standing)
@@ -136,13 +137,21 @@ def _meet(arrivals: Longs2, standing: Longs) -> None:
 def meet(arrivals: Longs2, standing: Longs) -> None:
     """Waits for all workers."""
     standing[MEETING] += 1
-    meeting, began = standing[MEETING], atomics.now_ns()
+    meeting, since = standing[MEETING], atomics.now_ns()
     atomics.store(arrivals, standing[WORKER] * LINE, meeting)
     while True:
         least = meeting
         for other in range(standing[SIZE]):  # Without a branch on each, their misses overlap.
             least = min(least, atomics.load(arrivals, other * LINE))
+        before, since = since, atomics.now_ns()
+        note_wait(standing, since - before)
         if least == meeting:
             break
         atomics.give_way()
-    standing[WAITED] += atomics.now_ns() - began
+
+
+@inlined
+def note_wait(standing: Longs, took_ns: int) -> None:
+    """Of one turn of a loop that waits. In a long one, the core was taken away."""
+    standing[WAITED] += took_ns
+    standing[ABSENT] += took_ns * (took_ns > _ABSENCE_NS)

@@ -34,9 +34,12 @@ class Bisection:
     def boxes(
         self, sample: Reals, cores: Sequence[float], lengths: Reals, whole: Reals = _WHOLE
     ) -> Reals:
-        """One for each number of `cores`. Each row of the `sample` costs the same."""
+        """One for each number of `cores`. Each row of the `sample` costs the same.
+
+        A domain without cores gets an empty one.
+        """
         boxes, rates, cells = np.zeros((len(cores), 6)), np.array(cores), self._cells
-        parts = [(1, whole, sample.T.copy(), np.arange(len(rates)))]
+        parts = [(1, whole, sample.T.copy(), np.flatnonzero(rates))]
         self._leaves.clear()
         while parts:
             place, box, points, domains = parts.pop()

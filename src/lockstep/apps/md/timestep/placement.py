@@ -27,13 +27,14 @@ from lockstep.apps.md.timestep import (
     sums,
     tuning,
 )
-from lockstep.apps.md.timestep.crew import STALLED, WAITED, WORKERS_MAX, Crew
+from lockstep.apps.md.timestep.crew import ABSENT, STALLED, WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.paces import Paces
 from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.space import Space
+from lockstep.apps.md.timestep.stalls import Stalls
 from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
@@ -82,6 +83,7 @@ class Placement:
         self._survey, self._survey_age = Survey(0, np.empty((3, 0))), _SURVEY_RENEWALS
         self._needs_survey = True
         self._record, self._paces = Record(np.zeros(len(self.crews))), Paces(len(self.crews))
+        self._stalls = Stalls(len(self.crews))
         self.times, self._listed_skin, self._renewal_s = Times(), 0.0, 0.0
         self.waited_s = 0.0
         """Since this rank has last begun or joined a step."""
@@ -243,8 +245,8 @@ class Placement:
     def _times(self) -> Times:
         waits = (self.crew.standing[WAITED] / 1e9, self._post.waited_s)
         parts = (self._renewing_s, self._renewals, self._cutting_s, self._saving_s)
-        stalled_s = self.crew.standing[STALLED] / 1e9
-        return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s, stalled_s)
+        away_s = self.crew.standing[[STALLED, ABSENT]] / 1e9
+        return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s, *away_s)
 
     def _judge(self, seats: int, times: Reals) -> _Verdict:
         """`times` has the last `Times` of the workers that are still here, and their number."""
@@ -254,7 +256,13 @@ class Placement:
         seated = [each for each, _ in notes]
         if not len(self._boxes):
             return _Verdict(seated, self._skin, 0.0)
-        self._record = record = self._record.after([Times(*each) for _, each in notes], cores)
+        crews, stalls = [Times(*each) for _, each in notes], self._stalls
+        working = [each for each in range(len(crews)) if each not in stalls.benched]
+        stalls.note(crews, cores)
+        crews, cores = [crews[each] for each in working], [cores[each] for each in working]
+        self._record = record = self._record.after(crews, cores)
+        if has_new_bench := stalls.choose([each.bit_count() for each in seated], record.price_s):
+            post.go_around(stalls.benched)
         skin = self._skin
         if skin == self._listed_skin:
             skin = tuning.within_limits(
@@ -262,10 +270,11 @@ class Placement:
             )
         if has_new_skin := skin != self._listed_skin:
             self._record = record.for_another_skin()
-        if seated == post.seated and not record.is_uneven(cores):
+        if seated == post.seated and not (has_new_bench or record.is_uneven(cores)):
             return _Verdict(None, skin, None, has_new_skin and record.is_renewal_cheap())
-        self._record = self._record.for_other_cuts()
-        return _Verdict(None if seated == post.seated else seated, skin, record.costs_s[post.here])
+        self._record = self._record.for_other_cuts(len(seated) - len(stalls.benched))
+        cost_s = record.costs_s[working.index(post.here)] if post.here in working else 0.0
+        return _Verdict(None if seated == post.seated else seated, skin, cost_s)
 
     def _cut(self, cost_s: float) -> Reals:
         """The first worker of all does it, since sorting differs between processors."""
@@ -280,7 +289,8 @@ class Placement:
         samples, boxes = crew.gather(self.space.shares(atoms[rows, :3]).astype(np.float32)), None
         if not crew.worker:
             if found := post.gather_at_first((np.concatenate(samples), weight)):
-                cores = [each.bit_count() for each in post.seated]
+                seated, benched = enumerate(post.seated), self._stalls.benched
+                cores = [each.bit_count() * (at not in benched) for at, each in seated]
                 boxes = self._bisection.boxes(*self._paces.allot(found, cores), self.space.lengths)
             boxes = post.gather(boxes)[0]
         return np.asarray(crew.tell(boxes))

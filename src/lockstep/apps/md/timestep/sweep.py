@@ -11,7 +11,16 @@ from lockstep.apps.kernels.kernel import Indices, Kernel, Out2, Reals, inlined, 
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import ballots, chunks, halos, shifts
 from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR, LISTED
-from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, Out3, fields_of
+from lockstep.apps.md.timestep.crew import (
+    ROUND,
+    SIZE,
+    WAITED,
+    WORKER,
+    Longs,
+    Out3,
+    fields_of,
+    note_wait,
+)
 from lockstep.apps.md.timestep.tile import (
     ADDING,
     CARRIERS,
@@ -136,7 +145,7 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
     while True:
         _keep_going(tile, boxes)
         if _is_due(tile, job, stage):
-            tile.standing[WAITED] += charge(tile, WAITING)
+            note_wait(tile.standing, charge(tile, WAITING))
             return
         if stage == _BORDER and state[EARLY] < tile.lists.queues[worker, LISTED + INTERIOR]:
             _add(tile, job, worker, INTERIOR, state[EARLY], signed(1), boxes.parts[worker])
@@ -145,7 +154,8 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
             continue
         atomics.give_way()
         took = charge(tile, WAITING)
-        tile.standing[WAITED], waited = tile.standing[WAITED] + took, waited + took
+        note_wait(tile.standing, took)
+        waited += took
         if waited > patience:
             waited = patience * _help(tile, boxes, job)
 

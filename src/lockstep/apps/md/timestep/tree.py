@@ -5,7 +5,7 @@ of each sibling group from one member. Up to 10 domains need one stage, and up t
 """
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
@@ -22,19 +22,21 @@ SESSION, READ, WRITE, ERROR, ADDRESSES = range(5)
 
 GROUPS_MAX = 10
 
-_STAGE, _FUNCTION, _MOVED = range(ADDRESSES, ADDRESSES + 3)
-_NEXT, _ADDS = range(2)
+_STAGE, _FUNCTION, _IS_WHOLE, _MOVED = range(ADDRESSES, ADDRESSES + 4)
+_NEXT, _FIRST, _ADDS = range(3)
 
 
 class Stage(NamedTuple):
     sources: list[int]
     """A member of each group, in order. For its own group, that is the domain itself."""
     targets: list[int]
+    is_whole: bool = False
+    """Whether the source has the total of all."""
 
 
 def stages(here: int, domains: int) -> list[Stage]:
     """From the smallest groups to the whole."""
-    depth = next(each for each in itertools.count(1) if GROUPS_MAX**each >= domains)
+    depth = _depth(domains)
     width = next(each for each in itertools.count(1) if each**depth >= domains)
     found, whole = [], range(domains)
     while len(whole) > 1:
@@ -48,10 +50,34 @@ def stages(here: int, domains: int) -> list[Stage]:
     return found[::-1]
 
 
+def stages_around(benched: Collection[int], here: int, domains: int) -> list[Stage]:
+    """No value passes through those. Each gives its own to one other domain, and gets the total."""
+    others = [each for each in range(domains) if each not in benched]
+    patrons = dict(zip(sorted(benched), others, strict=False))
+    if here in patrons:
+        return [Stage([patrons[here]], [patrons[here]], is_whole=True)]
+    wards = [each for each, patron in patrons.items() if patron == here]
+    among = [
+        Stage([others[at] for at in each.sources], [others[at] for at in each.targets])
+        for each in stages(others.index(here), len(others))
+    ]
+    return [Stage(wards, []), *among, Stage([], wards)]
+
+
+def transfers_max(domains: int) -> int:
+    """Of any domain's stages. Each has fewer than two targets in every other group."""
+    return 3 * GROUPS_MAX * _depth(domains)
+
+
+def _depth(domains: int) -> int:
+    return next(each for each in itertools.count(1) if GROUPS_MAX**each >= domains)
+
+
 class Relay(NamedTuple):
     """Finds the sums or the maxima of all domains' values, in compiled code that never waits."""
 
     transfers: Longs2
+    """Only the last may be in use."""
     values: Out2
     """What each transfer has brought, and last the result so far."""
     state: Longs
@@ -60,22 +86,27 @@ class Relay(NamedTuple):
 RelayIn = Annotated[Relay, fields_of(Relay)]
 
 
-def relay_of(plan: list[Stage], links: Mapping[int, Any], size: int, adds: bool) -> Relay:
+def relay_for(domains: int, size: int, adds: bool) -> Relay:
+    transfers = np.zeros((count := transfers_max(domains), _MOVED + 1), np.int64)
+    return Relay(transfers, np.zeros((count + 1, size)), np.array([count, count, adds]))
+
+
+def route(relay: Relay, plan: list[Stage], links: Mapping[int, Any]) -> None:
     rows = [
-        [*links[other].addresses, number, function, 0]
+        [*links[other].addresses, number, function, stage.is_whole, 0]
         for number, stage in enumerate(plan)
         for function, others in ((WRITE, stage.targets), (READ, stage.sources))
         for other in others
         if other in links
     ]
-    transfers = np.array(rows, np.int64).reshape(-1, _MOVED + 1)
-    return Relay(transfers, np.zeros((len(rows) + 1, size)), np.array([len(rows), adds]))
+    relay.state[_FIRST] = first = len(relay.transfers) - len(rows)
+    relay.transfers[first:] = np.reshape(rows, (-1, _MOVED + 1))
 
 
 @inlined
 def begin(relay: Relay) -> None:
-    relay.state[_NEXT] = 0
-    for at in range(len(relay.transfers)):
+    relay.state[_NEXT] = relay.state[_FIRST]
+    for at in range(relay.state[_FIRST], len(relay.transfers)):
         relay.transfers[at, _MOVED] = 0
 
 
@@ -102,7 +133,8 @@ def advance(relay: Relay) -> int:
         for at in range(first, end):
             for column in range(values.shape[1] * (transfers[at, _FUNCTION] == READ)):
                 ours, theirs = values[-1, column], values[at, column]
-                values[-1, column] = ours + theirs if relay.state[_ADDS] else max(ours, theirs)
+                both = ours + theirs if relay.state[_ADDS] else max(ours, theirs)
+                values[-1, column] = theirs if transfers[at, _IS_WHOLE] else both
         relay.state[_NEXT] = end
     return 0
 

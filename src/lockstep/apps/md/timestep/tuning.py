@@ -34,10 +34,17 @@ class Times(NamedTuple):
     """Perhaps in an earlier step."""
     stalled_s: float = 0.0
     """What a few timesteps took beyond the usual. With fewer atoms they would take as long."""
+    absent_s: float = 0.0
+    """Of its waits: for so long, something else had its core."""
 
     @property
     def busy_s(self) -> float:
         return self.all_s - self.for_crew_s - self.for_post_s
+
+    @property
+    def cost_s(self) -> float:
+        """What other cuts could give to other domains."""
+        return max(self.busy_s - self.saving_s - self.stalled_s, 1e-9)
 
 
 class Record(NamedTuple):
@@ -47,7 +54,7 @@ class Record(NamedTuple):
     """
 
     costs_s: Reals
-    """Of each domain."""
+    """Of each domain that is not benched."""
     steps: float = 0.0
     missed_s: float = 0.0
     """What other cuts would have saved since the last. It does not fade."""
@@ -60,7 +67,7 @@ class Record(NamedTuple):
     """Besides `all_s`. Renewals have some of both."""
 
     def after(self, crews: Sequence[Times], cores: Sequence[int]) -> "Record":
-        costs_s = np.array([max(e.busy_s - e.saving_s - e.stalled_s, 1e-9) for e in crews])
+        costs_s = np.array([each.cost_s for each in crews])
         price_s = _PAYBACK * crews[0].cutting_s / cores[0] or self.price_s
         return Record(
             self.costs_s * _MEMORY + costs_s,
@@ -74,8 +81,8 @@ class Record(NamedTuple):
             self.waited_s * _MEMORY + math.fsum(each.all_s - each.busy_s for each in crews),
         )
 
-    def for_other_cuts(self) -> "Record":
-        return self._replace(costs_s=np.zeros_like(self.costs_s), steps=0.0, missed_s=0.0)
+    def for_other_cuts(self, domains: int) -> "Record":
+        return self._replace(costs_s=np.zeros(domains), steps=0.0, missed_s=0.0)
 
     def for_another_skin(self) -> "Record":
         return self._replace(all_s=0.0, waited_s=0.0, renewing_s=0.0, renewals=0.0)
