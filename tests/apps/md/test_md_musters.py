@@ -5,7 +5,7 @@ import random
 import pytest
 
 import lockstep
-from lockstep.apps.md.timestep import chunks, roll, tile
+from lockstep.apps.md.timestep import roll, tile
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.tuning import Times
 from lockstep.apps.md.timestep.worker import Worker
@@ -85,7 +85,7 @@ def test_the_help_that_another_tile_got_does_not_count_in_a_workers_cost(tmp_pat
     muster, hurry = Placement.muster, Worker._hurry
 
     def helped(self):
-        self.domain.tile.lists.queues[self.crew.worker, chunks.HELPED_NS] += self._rank * 10**12
+        self.domain.tile.flags[self.crew.worker, tile.HELPED_NS] += self._rank * 10**12
         return muster(self)
 
     def checking(self, *given):

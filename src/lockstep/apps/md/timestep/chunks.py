@@ -17,7 +17,7 @@ AHEAD = 192
 """So many doubles outlast a miss in another core's cache."""
 BORDER, INTERIOR = 0, 1
 
-_TAKEN, _TERMS, _IS_LOCKED, _HANDED_IN, _CHUNK_NS, HELPED_NS, LISTED = range(7)
+_TAKEN, _TERMS, _IS_LOCKED, _HANDED_IN, _CHUNK_NS, LISTED = range(6)
 QUEUE = LINE
 """The entries of a queue. The last is there for the border and for the interior."""
 

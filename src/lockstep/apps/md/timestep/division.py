@@ -4,6 +4,9 @@ A box is a row with a low and a high corner. A domain *owns* the atoms that lay 
 lists were made. It *holds* and moves those, and all atoms and images within the lists' reach above
 it (the eighth-shell method), and for a many-body potential below it too. Where that would span
 a period, it holds just one, so it never holds an atom twice.
+
+With a *depth*, it holds as much around a wider box, which it *works* on in so many rounds in a row
+without an exchange: see `shells`. Its own terms then *touch* only some of what it holds.
 """
 
 import math
@@ -13,7 +16,16 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In1, In2, Indices, Kernel, Reals, also_compiled, unsigned
+from lockstep.apps.kernels.kernel import (
+    Array,
+    In1,
+    In2,
+    Indices,
+    Kernel,
+    Reals,
+    also_compiled,
+    unsigned,
+)
 from lockstep.apps.md.timestep.crew import Longs, Longs2
 from lockstep.apps.md.timestep.space import Space
 
@@ -24,7 +36,7 @@ ORIGIN, LENGTH, LOW, CORNER, BOTTOM, TOP, PERIOD, RATE, SHAPE = range(9)
 Each axis is cut into *slabs*, `RATE` to a unit of length. A bin is one or more of them.
 """
 _START, _SLABS, _PER_LAP, _FIRST, _BIN_OF_SLAB = range(9, 14)
-BELOW, ABOVE, REACH, _GRAIN, _FRAME = range(PERIOD + 1, PERIOD + 6)
+BELOW, ABOVE, REACH, _GRAIN, WORKED_LOW, WORKED_CORNER, _FRAME = range(PERIOD + 1, PERIOD + 8)
 """A domain's `frame` begins as those do. The first two are the margins that are held."""
 
 _SLABS_PER_REACH = (1.0, 1.0, 12.0)
@@ -47,6 +59,10 @@ class Views(NamedTuple):
     domains: Longs
     laps: Reals
 
+    @classmethod
+    def of(cls, rows: Longs2) -> "Views":
+        return cls(rows[:, 0].copy(), rows[:, 1:].astype(float))
+
 
 class Layout:
     """A division as one domain sees it.
@@ -55,7 +71,14 @@ class Layout:
     """
 
     def __init__(
-        self, boxes: Reals, survey: Survey, here: int, space: Space, reach: float, around: bool
+        self,
+        boxes: Reals,
+        survey: Survey,
+        here: int,
+        space: Space,
+        reach: float,
+        around: bool,
+        depth: int = 0,
     ) -> None:
         if 2 * reach > space.room:
             raise lockstep.ProgramError(
@@ -68,53 +91,79 @@ class Layout:
         frame[[ORIGIN, LENGTH, PERIOD]] = space.origin, space.lengths, space.periods
         frame[BELOW], frame[ABOVE], frame[REACH] = margin * around, margin, reach
         frame[_GRAIN], self._margins = space.grain, (frame[BELOW], margin)
-        self._owned = _corners(boxes, frame)
-        self._held = _within_a_period(
-            self._widened(self._owned, *self._margins), self._owned, space
+        self.depth, self.stride = depth, reach * (1 + around)
+        """How far the lack of an exchange spreads in one round."""
+        owned, shell = _corners(boxes, frame), depth * (1 + around) * margin
+        self._shell = np.where(
+            space.periodic, shell.clip(0, space.snapped(space.periods / 2)), shell
         )
-        self.owned, self.held = self._owned[here], self._held[here]
+        worked = _within_a_period(self._widened(owned, self._shell, self._shell), owned, space)
+        self._held = _within_a_period(self._widened(worked, *self._margins), worked, space)
+        self._touched = np.where(
+            _wraps(self._held, space), self._held, self._widened(owned, *self._margins)
+        )
+        self.owned, self.held = owned[here], self._held[here]
         frame[LOW:PERIOD] = np.reshape([self.owned, self.held], (4, 3))
-        domains, laps = self.holders_of(self.held)
-        self.overlaps = self.held_by(Views(domains, laps))
-        partners, self.places = np.unique(domains, return_inverse=True)
-        """For each of the `overlaps`, its domain's place among the `partners`."""
+        frame[WORKED_LOW:] = worked[here].reshape(2, 3)
+        views = self.neighbours(0.0)
+        partners, places = np.unique(views.domains, return_inverse=True)
         self.partners: list[int] = partners.tolist()
+        wanted = _common(self.held_by(views), self._touched[here])
+        self.overlaps = np.vstack([wanted, self._seen(self._touched, views)])
+        """The atoms that it sends to each view, and then those that it gets from each."""
+        self.places = np.concatenate([places, places + len(partners)])
+        """For each of those, its domain's place in the `partners` taken twice."""
 
     def bins_for(self, box: Reals) -> Reals:
         """A tile's, which is in shares. They stay good while its box shifts."""
         head, owned = self.frame[: PERIOD + 1].copy(), _corners(box[None], self.frame)
-        head[LOW:PERIOD] = np.reshape([owned, self._widened(owned, *self._margins)], (4, 3))
+        held = self._widened(owned, *(self._shell + each for each in self._margins))
+        head[LOW:PERIOD] = np.reshape([owned, held], (4, 3))
         return _bins(head, self.survey.shares, self.reach, _BINS_PER_ATOM * self.survey.atoms)
 
     def holders_of(self, box: Reals) -> Views:
         """The views that hold some of it, apart from this domain itself."""
-        return self._meeting(self._held, box)
+        return Views.of(_meeting(self._held, box, self.space.periods, self.here))
 
     def neighbours(self, drift: float) -> Views:
-        """Those that an atom of this domain can reach by moving so far, or the other way round."""
-        margin = self.space.snapped(drift / 2)
-        wider = self._widened(self._held, margin, margin)
-        return self._meeting(wider, wider[self.here])
+        """Those that hold an atom that it touches, after such a move, or the other way round."""
+        margin, rest = self.space.snapped(drift / 2), (self.space.periods, self.here)
+        held, touched = (
+            self._widened(each, margin, margin) for each in (self._held, self._touched)
+        )
+        found = _meeting(held, touched[self.here], *rest)
+        if self.depth:
+            found = np.unique(np.vstack([found, _meeting(touched, held[self.here], *rest)]), axis=0)
+        return Views.of(found)
 
     def held_by(self, views: Views) -> Reals:
-        return np.asarray(self._held[views.domains] + np.tile(views.laps * self.space.periods, 2))
+        return self._seen(self._held, views)
 
-    def _meeting(self, boxes: Reals, box: Reals) -> Views:
-        found = _meeting(boxes, box, self.space.periods, self.here)
-        return Views(found[:, 0].copy(), found[:, 1:].astype(float))
+    def _seen(self, boxes: Reals, views: Views) -> Reals:
+        return np.asarray(boxes[views.domains] + np.tile(views.laps * self.space.periods, 2))
 
     @staticmethod
     def _widened(boxes: Reals, below: Reals, above: Reals) -> Reals:
         """An empty box stays empty."""
-        has_room = (boxes[:, :HIGH] < boxes[:, HIGH:]).all(axis=1, keepdims=True)
-        return np.asarray(boxes + has_room * np.concatenate([-below, above]))
+        return np.asarray(boxes + has_room(boxes)[:, None] * np.concatenate([-below, above]))
+
+
+def has_room(boxes: Reals) -> Array:
+    return np.asarray((boxes[:, :HIGH] < boxes[:, HIGH:]).all(axis=1))
 
 
 def _within_a_period(held: Reals, owned: Reals, space: Space) -> Reals:
     """All this arithmetic is exact."""
-    wraps = space.periodic & (held[:, HIGH:] - held[:, :HIGH] >= space.periods)
     low = np.maximum(held[:, :HIGH], owned[:, HIGH:] - space.periods)
-    return np.where(np.tile(wraps, 2), np.hstack([low, low + space.periods]), held)
+    return np.where(_wraps(held, space), np.hstack([low, low + space.periods]), held)
+
+
+def _wraps(boxes: Reals, space: Space) -> Reals:
+    return np.tile(space.periodic & (boxes[:, HIGH:] - boxes[:, :HIGH] >= space.periods), 2)
+
+
+def _common(boxes: Reals, box: Reals) -> Reals:
+    return np.hstack([np.maximum(boxes, box)[:, :HIGH], np.minimum(boxes, box)[:, HIGH:]])
 
 
 @also_compiled

@@ -1,7 +1,7 @@
 """One worker's hold on a domain: its shared arrays, and the renewal of its tiles.
 
-Every domain that holds an atom moves it, so positions never travel between nodes. In a round, two
-domains swap their totals for the atoms that both hold.
+Every domain that holds an atom moves it, so positions need not travel between nodes. In a round,
+two domains swap their totals for the atoms that both hold.
 """
 
 import functools
@@ -19,12 +19,24 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
-from lockstep.apps.md.timestep import anchors, pages, renewal, shifts, sorting, sweep, tile, ulimits
+from lockstep.apps.md.timestep import (
+    anchors,
+    pages,
+    renewal,
+    shells,
+    shifts,
+    sorting,
+    sweep,
+    tile,
+    ulimits,
+)
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import LINE, Crew
+from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.division import Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
+from lockstep.apps.md.timestep.matching import BOUNDS
 from lockstep.apps.md.timestep.pair_lists import Listing
 from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.rounds import Rounds
@@ -50,6 +62,16 @@ def _rows_for(system: System, looks_around: bool, domains: int, seats: int) -> i
     return (min(rows // BLOCK + 1000, ulimits.rows_allowed(seats) // BLOCK - 1) | 1) * BLOCK
 
 
+def _lists(crew: Crew, name: str, rows: int, entries_per_row: int) -> Lists:
+    seats, entries = crew.seats, entries_per_row * rows
+    return Lists(
+        crew.array(f"{name} queues", (seats, QUEUE), np.int64),
+        crew.array(f"{name} chunks", (seats, 2, rows // BLOCK, 2), np.int32),
+        crew.array(f"{name} firsts", (seats, entries), np.int32),
+        crew.array(f"{name} others", (seats, entries * WIDTH), np.int32),
+    )
+
+
 class Domain:
     def __init__(self, crew: Crew, post: Post, system: System, rounds: Rounds) -> None:
         self.number, self._crew, self._post, self._potential = post.here, crew, post, rounds
@@ -64,16 +86,10 @@ class Domain:
         """A row for each point."""
         self.points = self.shared("points", POINT)
         self.points[-WIDTH:, :3] = FAR
-        readers = (seats + len(post.seated)) // LINE * LINE + LINE
-        lists = Lists(
-            crew.array("queues", (seats, QUEUE), np.int64),
-            crew.array("chunks", (seats, 2, rows // BLOCK, 2), np.int32),
-            crew.array("firsts", (seats, 8 * rows), np.int32),
-            crew.array("others", (seats, 8 * rows * WIDTH), np.int32),
-        )
+        readers = (seats + 2 * len(post.seated)) // LINE * LINE + LINE
         views = _VIEWS_PER_COPY * _copies_max(system, rounds.looks_around) * readers
         self.tile = tile.Tile(
-            lists,
+            _lists(crew, "own", rows, 8),
             crew.arrivals,
             crew.array("flags", (seats, tile.FLAGS), np.int64),
             crew.standing,
@@ -90,6 +106,10 @@ class Domain:
             post.votes,
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
+        wide = _lists(crew, "wide", rows, 2)
+        self._alone = self.tile._replace(lists=wide, stripes=self.tile.stripes[:0])
+        self.depths, self.depth = Depths(rows), 0
+        """That of the lists' `Layout`."""
         self.tiling = Tiling(crew, self.tile, rounds.cells, UNITS[system.units].spacing)
         self._boxes: dict[int, sweep.Boxes] = {}
         self.trial, self.owned = np.zeros(anchors.TRIAL), np.zeros(6)
@@ -101,7 +121,7 @@ class Domain:
             crew.array("leavers", (seats, 2 * rows), np.int32),
             crew.array("dealt", (seats, readers), np.int64),
             crew.array("seen", (seats, readers), np.int64),
-            crew.array("carried", (seats, 2 * len(post.seated)), np.int32),
+            crew.array("carried", (seats, BOUNDS * len(post.seated)), np.int32),
             self.points,
             self.boxes(FORCES).totals,
             self.boxes(1).outbox,
@@ -170,11 +190,17 @@ class Domain:
         if self.tiling.fit(new, [self.atoms, arrived], bool(old)):
             self._release()
         tiled, self._tiles = self.tiling.tiled(new), crew.size
-        listing = Listing(
-            tiled.bins, float(new.reach), len(self.points) - WIDTH, own.lists, crew.worker
-        )
-        lister, self.owned[:] = self._potential.lister(self, listing), new.owned
-        given = new, tiled, self._post, lister, self._potential.ids
+        far, self.owned[:], self.depth = len(self.points) - WIDTH, new.owned, new.depth
+        listers = [
+            self._potential.lister(
+                self, Listing(bins, float(new.reach), far, each.lists, crew.worker)
+            )
+            for bins, each in [
+                (tiled.bins, own),
+                *[(tiled.wide_bins, self._alone)] * bool(new.depth),
+            ]
+        ]
+        given = new, tiled, self._post, listers, self._potential.ids
         calls = renewal.calls_for(own, self._room, *given)
         terms.Terms(calls).call()
         if old is not new:
@@ -199,8 +225,19 @@ class Domain:
             self.tile.rows, *arrays, np.zeros(1), owned, variables, virial, np.zeros(sums)
         )
 
-    def call_for(self, width: int, job: sweep.Round) -> terms.Term:
-        return terms.call_of(sweep.sweep, self.tile, self.boxes(width), job)
+    def call_for(self, width: int, job: sweep.Round, is_alone: bool = False) -> terms.Term:
+        own = self._alone if is_alone else self.tile
+        return terms.call_of(sweep.sweep, own, self.boxes(width), job)
+
+    def calls_to_catch_up(self, job: sweep.Round) -> list[terms.Term]:
+        """A round of forces that follows timesteps without an exchange."""
+        out, into = (self.shared(f"{name} of shells", shells.WIDTH) for name in ("outbox", "inbox"))
+        boxes = self.boxes(FORCES)._replace(outbox=out, inbox=into)
+        return [
+            terms.call_of(shells.offer, self.tile, self._sides, self.owned, out),
+            terms.call_of(sweep.sweep, self.tile, boxes, job),
+            terms.call_of(shells.adopt, self.tile, self._sides, into),
+        ]
 
     def own_totals(self) -> Reals:
         """Of the last round."""

@@ -15,6 +15,8 @@ from lockstep.apps.md.timestep.tile import (
     FROM,
     GHOST_VIEWS,
     HAS_ARRIVED,
+    IN_FROM,
+    IN_TO,
     LAPS,
     READER,
     RECEIPTS,
@@ -92,7 +94,9 @@ def pack(tile: Tile, parts: Reals, totals: Reals, outbox: Reals) -> None:
         for each in tile.sent[view[BEGIN] : view[END]]:
             row = base + each
             if width == FORCES:
-                simd.put_four(outbox, to * FORCES, parts, row * FORCES, totals[unsigned(row)])
+                simd.put_four(
+                    outbox, to * outbox.shape[1], parts, row * FORCES, totals[unsigned(row)]
+                )
             else:
                 for column in range(width):
                     outbox[to, column] = parts[row, column] + totals[row, column]
@@ -119,7 +123,8 @@ def open_stripes(tile: Tile, width: int) -> None:
     """For the next message, whose rows are so wide."""
     end = 0
     for stripe in tile.stripes[: tile.state[STRIPES]]:
-        stripe[WIRE], end = end, end + packing.words_max(stripe[TO] - stripe[FROM], width)
+        rows = max(stripe[TO] - stripe[FROM], stripe[IN_TO] - stripe[IN_FROM])
+        stripe[WIRE], end = end, end + packing.words_max(rows, width)
         stripe[SENT] = stripe[RECEIVED] = stripe[HAS_ARRIVED] = 0
     if end > tile.wires.shape[1]:
         raise MemoryError("a core shares too many atoms")
@@ -140,7 +145,7 @@ def transfer(tile: Tile, stripe: Longs, outbox: Reals, inbox: Reals) -> tuple[in
     if min(unsent, missing) == tree.CUT_OFF:
         raise ConnectionResetError(tree.BROKEN_LINK)
     if not (missing or stripe[HAS_ARRIVED]):
-        packing.unpack(into, inbox[stripe[FROM] : stripe[TO]])
+        packing.unpack(into, inbox[stripe[IN_FROM] : stripe[IN_TO]])
         stripe[HAS_ARRIVED] = True
     return unsent, missing
 
@@ -158,7 +163,7 @@ def _add_row(target: Reals, to: int, source: Reals, row: int) -> None:
     """The usual widths get code of their own."""
     width = target.shape[1]
     if width == FORCES:
-        simd.add_four(target, signed(to) * FORCES, source, signed(row) * FORCES)
+        simd.add_four(target, signed(to) * FORCES, source, signed(row) * source.shape[1])
     elif width == 1:
         target[unsigned(to), 0] += source[unsigned(row), 0]
     else:

@@ -63,7 +63,7 @@ from lockstep.apps.md.timestep.tile import (
 from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 
 _END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS, _BOLDNESS = range(8)
-_LEG, _DT, _CUTOFF, _PLAN = range(8, 12)
+_LEG, _DT, _CUTOFF, _SPAN, _PLAN = range(8, 13)
 FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 16
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
@@ -126,10 +126,12 @@ class Legs:
         self._course = course = domain.course(variables, virial, sums.size if sums else 1)
         self.sums = course.sums[1:]
         """The integrator's, at the timestep that has been reached."""
-        own, passes = integrator.compiled(course), rounds.compiled()
-        self.are_possible = bool(own and passes)
+        own, span = integrator.compiled(course), rounds.compiled()
+        self.are_possible = bool(own and span)
         if not self.are_possible:
             return
+        self._depth, self._span_max = domain.depth, 1 if sums else _LEG_MAX // 2
+        passes, self._plan[_SPAN] = span[0], min(len(span), self._span_max)
         moves, self._plan[_DT], self._plan[_CUTOFF] = own[:1], integrator.dt, cutoff
         if integrator.scales() is not None:
             box = *integrator.lengths(), frame
@@ -137,7 +139,7 @@ class Legs:
         if sums:
             passes.append(call_of(_weigh, course, tile.state, domain.part(FORCES), sums.bound))
             passes += [*own[1:], call_of(_add_up, course, tile, *sums.adder)]
-        self._moves, self._passes = Terms(moves), Terms(passes)
+        self._tables = Terms(moves), Terms(passes), Terms(span[-1])
         owned = domain.owned if sums else np.empty(0)
         self._given = course, tile, self._plan, variables.copy(), domain.trial, owned, wishes
         self._renewal: Terms | None = None
@@ -163,13 +165,16 @@ class Legs:
         self._rounds.check_passes()
         reached, vote, spent = clock.item(TIMESTEP), tile.state.item(VOTE), tile.clocks - before
         renewals = lists.renewals - int(plan[_RENEWALS]), (spent[SORTING] + spent[LISTING]) / 1e9
+        self._domain.depths.note(
+            reached - timesteps.start, spent, self._rounds.count, self._span_max
+        )
         careful_until = reached + int(plan[_LEG]) * (vote == BROKEN)
         return Outcome(reached, vote, careful_until, int(plan[_AGE]), plan[_BOLDNESS], *renewals)
 
     def _bind(self) -> None:
         renewal = self._renewal = self._domain.renewal
-        assert renewal is not None
-        inner = self._moves, self._passes, renewal
+        assert renewal is not None and self._domain.depth == self._depth
+        inner = *self._tables, renewal
         self._run = Terms(
             [terms.around(inner, call_of(_run, *self._given, *(each.table for each in inner)))]
         )
@@ -230,6 +235,7 @@ def _run(
     wishes: WishesIn,
     moves: terms.Table,
     passes: terms.Table,
+    alone: terms.Table,
     renewal: terms.Table,
 ) -> None:
     clock, state, tile.clocks[SINCE] = course.clock, tile.state, atomics.now_ns()
@@ -263,7 +269,7 @@ def _run(
                 state[MUST_CAST] = True
                 if compiled_wants_muster(wishes):
                     state[VOTE] = max(state[VOTE], MUSTER)
-            _call(passes)
+            _call(alone if left % int(plan[_SPAN]) else passes)
             clock[TIMESTEP] += left < length
         if state[VOTE] == BROKEN or course.sums[0] != 0:
             _go_back(course, variables, half)
@@ -272,7 +278,7 @@ def _run(
         else:
             plan[_BOLDNESS] = min(plan[_BOLDNESS] * _BOLDER, _BOLDEST)
             plan[_AGE], plan[_ARE_NEW] = plan[_AGE] + length, False
-            half, is_kept = 1 - half, True
+            half, is_kept = 1 - half, plan[_SPAN] == 1  # Or a shell was kept while it was wrong.
 
 
 @inlined

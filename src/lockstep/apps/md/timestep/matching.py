@@ -12,6 +12,7 @@ from lockstep.apps.md.timestep.crew import SIZE, WAITED, WORKER, Longs2, meet
 from lockstep.apps.md.timestep.post import LANE, LANES, lanes_used
 from lockstep.apps.md.timestep.sorting import IDS, Room
 from lockstep.apps.md.timestep.tile import (
+    ALL_VIEWS,
     BEGIN,
     CARRIERS,
     END,
@@ -29,6 +30,8 @@ from lockstep.apps.md.timestep.tree import ADDRESSES, SESSION
 
 STRIPE_ROWS = 1024
 """Their forces, once packed, about fill one TLS record."""
+BOUNDS = 4
+"""A stripe's: in the outbox, and in the inbox."""
 _HASH = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -37,16 +40,18 @@ def lay_stripes(tile: Tile, room: Room, partners: Longs2, heads: Indices) -> boo
     """From `Post.lanes_to` the partners. Returns whether all links that they need are open."""
     worker, count, are_open = tile.standing[WORKER], 0, True
     for place, partner in enumerate(partners):
-        size, lane = signed(heads[place + 1] - heads[place]), partner[LANE]
+        outward, inward, lane = heads[place:], heads[len(partners) + place :], partner[LANE]
+        size = signed(max(outward[1] - outward[0], inward[1] - inward[0]))
         used = lanes_used(partner[LANES], size, STRIPE_ROWS)
         if lane < used:
             stripe = tile.stripes[count]
             are_open &= partner[SESSION] != 0
             for column in range(ADDRESSES):
                 stripe[column] = partner[column]
-            for side in range(2):
-                edge = heads[place] + size * (lane + side) // used
-                room.carried[worker, 2 * count + side] = stripe[FROM + side] = edge
+            for side in range(BOUNDS):
+                ends = inward if side > 1 else outward
+                edge = ends[0] + signed(ends[1] - ends[0]) * (lane + side % 2) // used
+                room.carried[worker, BOUNDS * count + side] = stripe[FROM + side] = edge
             count += 1
     tile.state[STRIPES] = tile.flags[worker, NOTES] = count
     halos.open_stripes(tile, 1)
@@ -55,8 +60,12 @@ def lay_stripes(tile: Tile, room: Room, partners: Longs2, heads: Indices) -> boo
 
 @also_compiled
 def shared_rows(tile: Tile) -> Indices:
-    """The tile's atoms that partners hold too, once for each view."""
-    views = tile.views[tile.state[GHOST_VIEWS] : tile.state[VIEWS]]
+    """The tile's atoms that it sends to partners, once for each view."""
+    return _rows_in(tile, tile.views[tile.state[GHOST_VIEWS] : tile.state[VIEWS]])
+
+
+@also_compiled
+def _rows_in(tile: Tile, views: Longs2) -> Indices:
     return tile.sent[views[0, BEGIN] : views[-1, END]] if len(views) else tile.sent[:0]
 
 
@@ -73,7 +82,8 @@ def swap_ids(tile: Tile, room: Room) -> int:
 def match(tile: Tile, room: Room) -> None:
     """Finds the tile's atoms among the ids that its partners send, and who carries them."""
     worker, size, state, flags = tile.standing[WORKER], tile.standing[SIZE], tile.state, tile.flags
-    views, shared = tile.views[state[GHOST_VIEWS] : state[VIEWS]], shared_rows(tile)
+    views = tile.views[state[GHOST_VIEWS] : state[VIEWS]]
+    shared = _rows_in(tile, tile.views[state[VIEWS] : state[ALL_VIEWS]])
     spots, inbox = room.spots[tile.rows[0] :], room.inbox
     slots, shift = _hashed(spots, shared)
     while swap_ids(tile, room):
@@ -83,10 +93,10 @@ def match(tile: Tile, room: Room) -> None:
     meet(tile.arrivals, tile.standing)
 
     count, state[CARRIERS], state[FEEDERS] = 0, 1 << worker, 0
-    for other in range(size * (len(shared) > 0)):
-        for at in range(0, 2 * flags[other, NOTES], 2):
-            first, end, before = room.carried[other, at], room.carried[other, at + 1], count
-            for entry in range(unsigned(first), unsigned(end)):
+    for other in range(size * (len(shared) + len(shared_rows(tile)) > 0)):
+        for at in range(0, BOUNDS * flags[other, NOTES], BOUNDS):
+            bounds, before = room.carried[other, at:], count
+            for entry in range(unsigned(bounds[2]), unsigned(bounds[3])):
                 row = slots[_slot_of(slots, shift, spots, inbox[entry, 0])]
                 if row >= 0:
                     tile.receipts[count, 0], tile.receipts[count, 1] = entry, tile.rows[0] + row
@@ -94,7 +104,7 @@ def match(tile: Tile, room: Room) -> None:
             is_used = count > before
             for view in views:
                 stop = view[TARGET] + view[END] - view[BEGIN]
-                is_used |= max(first, view[TARGET]) < min(end, stop)
+                is_used |= max(bounds[0], view[TARGET]) < min(bounds[1], stop)
             state[CARRIERS] |= is_used << other
     if count != len(shared):
         raise RuntimeError("two domains disagree on the atoms that they share")

@@ -2,7 +2,7 @@
 
 A message has a word with its length, and then *blocks* of up to 16 numbers from one column. A block
 has a bit for each that is not zero, and those as whole multiples of a power of two, all with as
-many bits as the largest needs. Any others keep their 64 bits. See journal/md-dear-exchanges.md.
+many bits as the largest needs. Any others keep their 64 bits. See journal/md-fewer-exchanges.md.
 """
 
 from typing import Any

@@ -57,6 +57,7 @@ class _Verdict(NamedTuple):
     """This domain's, if the box is to be cut again. It is 0 until it has been measured."""
     is_due: bool = False
     """Whether a new skin is worth a renewal of its own."""
+    depth: int = 0
 
 
 class Placement:
@@ -102,13 +103,15 @@ class Placement:
     def _take_seats(self, seats: int) -> bool:
         if not seats:
             self.times = Times()
+            self.domain.depths.forget()
             return False
         post = self._post
         self._began, post.waited_s = time.perf_counter(), 0.0
         self._renewing_s = self._renewals = self._cutting_s = self._saving_s = 0.0
         times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
-        verdict = None if post.seat else self._judge(seats, times)
-        seated, self._skin, self._cost_s, self._is_due = self.crew.tell(verdict)
+        spent = self.domain.depths.report(self.crew)
+        verdict = None if post.seat else self._judge(seats, times, spent)
+        seated, self._skin, self._cost_s, self._is_due, self._depth = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
             post.seated = seated
@@ -155,7 +158,8 @@ class Placement:
         if cost_s is not None:
             self._boxes = self._cut(cost_s)
             self._cutting_s += (time.perf_counter() - began) * (not is_new)
-        return cost_s is not None or self._is_due or self._layout is None, is_new
+        is_stale = self._layout is None or self._layout.depth != self._depth
+        return cost_s is not None or self._is_due or is_stale, is_new
 
     def renew(self, cutoff: float, age: int) -> float:
         """Returns how far the new lists reach. The old ones have held for `age` timesteps.
@@ -170,11 +174,10 @@ class Placement:
         self._try_anchors(age if old and old.boxes is self._boxes else None)
         if self._needs_survey:
             self._survey, self._survey_age, self._needs_survey = self._surveyed(), 0, False
-        if not (
-            new and new.reach == reach and new.boxes is self._boxes and new.survey is self._survey
-        ):
-            around = self._rounds.looks_around
-            new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
+        is_same = new and (new.reach, new.depth) == (reach, self._depth)
+        if not (new and is_same and new.boxes is self._boxes and new.survey is self._survey):
+            margins = reach, self._rounds.looks_around, self._depth
+            new = Layout(self._boxes, self._survey, self._post.here, self.space, *margins)
         self.domain.renew(old, new)
         self._layout, self._survey_age = new, self._survey_age + 1
         self._listed_skin, self._renewal_s = self._skin, time.perf_counter() - began
@@ -248,15 +251,18 @@ class Placement:
         away_s = self.crew.standing[[STALLED, ABSENT]] / 1e9
         return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s, *away_s)
 
-    def _judge(self, seats: int, times: Reals) -> _Verdict:
+    def _judge(self, seats: int, times: Reals, spent: list[float]) -> _Verdict:
         """`times` has the last `Times` of the workers that are still here, and their number."""
         post, cutoff = self._post, self._system.cutoff
         cores = [each.bit_count() for each in post.seated]
-        notes = post.gather((seats, (times[:-1] * cores[post.here] / max(times[-1], 1)).tolist()))
-        seated = [each for each, _ in notes]
+        own = (times[:-1] * cores[post.here] / max(times[-1], 1)).tolist()
+        notes = post.gather((seats, own, spent))
+        seated = [each for each, *_ in notes]
         if not len(self._boxes):
             return _Verdict(seated, self._skin, 0.0)
-        crews, stalls = [Times(*each) for _, each in notes], self._stalls
+        layout, reports = self._layout, [each for *_, each in notes]
+        depth = self.domain.depths.choose(reports, layout) if layout else 0
+        crews, stalls = [Times(*each) for _, each, _ in notes], self._stalls
         working = [each for each in range(len(crews)) if each not in stalls.benched]
         stalls.note(crews, cores)
         crews, cores = [crews[each] for each in working], [cores[each] for each in working]
@@ -271,10 +277,10 @@ class Placement:
         if has_new_skin := skin != self._listed_skin:
             self._record = record.for_another_skin()
         if seated == post.seated and not (has_new_bench or record.is_uneven(cores)):
-            return _Verdict(None, skin, None, has_new_skin and record.is_renewal_cheap())
+            return _Verdict(None, skin, None, has_new_skin and record.is_renewal_cheap(), depth)
         self._record = self._record.for_other_cuts(len(seated) - len(stalls.benched))
         cost_s = record.costs_s[working.index(post.here)] if post.here in working else 0.0
-        return _Verdict(None if seated == post.seated else seated, skin, cost_s)
+        return _Verdict(None if seated == post.seated else seated, skin, cost_s, depth=depth)
 
     def _cut(self, cost_s: float) -> Reals:
         """The first worker of all does it, since sorting differs between processors."""

@@ -11,7 +11,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.kernels.terms import Term, Terms, load_calls, of_function, of_kernel
 from lockstep.apps.md.forces import Chunks, Potential, cells
-from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
+from lockstep.apps.md.timestep import cell_lists, pair_lists, shells, sweep
 from lockstep.apps.md.timestep.crew import ROUND
 from lockstep.apps.md.timestep.layout import ID
 from lockstep.apps.md.timestep.tile import HAS_FAILED, MUST_CAST, SINCE, VOTE
@@ -50,7 +50,9 @@ class Rounds:
 
     def load(self) -> None:
         self._potential.load()
-        load_calls(sweep.sweep, *[] if self.cells else [_LISTERS[self._potential.chunks]])
+        load_calls(sweep.sweep)
+        if not self.cells:
+            load_calls(_LISTERS[self._potential.chunks], shells.offer, shells.adopt)
 
     def lister(self, domain: "Domain", listing: pair_lists.Listing) -> Term:
         """The domain's renewals call it, and fill in the `ids` unless those are empty."""
@@ -76,18 +78,39 @@ class Rounds:
             )
         return self._potential.evaluate(self), state.item(VOTE)
 
-    def compiled(self) -> list[Term]:
-        """Calls that do what the last `evaluate` did, which was no tally. There may be none."""
-        passes, domain, calls = self._potential.passes(self), self._domain, []
+    def compiled(self) -> list[list[Term]]:
+        """Calls that do what the last `evaluate` did, which was no tally. There may be none.
+
+        They come for each timestep of a *span*, from its last on. Only that one has exchanges.
+        """
+        passes, domain = self._potential.passes(self), self._domain
         self._passes.clear()
         for each in passes:
             bound = Terms(each.terms)
-            job = self._round(bound, each.points, _NOTHING, each is passes[-1])
-            self._passes.append((bound, job))
-            calls.append(domain.call_for(each.width, job))
-            if each.then:
-                calls.append(each.then(domain.tile.rows, domain.boxes(each.width).totals))
-        return calls
+            self._passes.append(
+                (bound, self._round(bound, each.points, _NOTHING, each is passes[-1]))
+            )
+        if not passes:
+            return []
+        whole, last, alone = (domain.depth + 1) // len(passes), [], []
+        for each, (_, job) in zip(passes, self._passes, strict=True):
+            then = (
+                [each.then(domain.tile.rows, domain.boxes(each.width).totals)] if each.then else []
+            )
+            alone += [domain.call_for(each.width, job, is_alone=True), *then]
+            if each is passes[-1] and whole > 1:
+                last += [*domain.calls_to_catch_up(job), *then]
+            else:
+                last += [
+                    domain.call_for(each.width, job, whole > 0 and each is not passes[-1]),
+                    *then,
+                ]
+        return [last, *[alone] * (whole - 1)]
+
+    @property
+    def count(self) -> int:
+        """In each of those timesteps."""
+        return len(self._passes)
 
     def name_passes(self) -> None:
         """Before those calls, so that tiles in the same one can help each other."""

@@ -6,7 +6,6 @@ They cost nothing more, since a renewal deals the atoms anyway.
 """
 
 from lockstep.apps.kernels.kernel import Kernel, Reals, also_compiled, inlined, unsigned
-from lockstep.apps.md.timestep.chunks import HELPED_NS
 from lockstep.apps.md.timestep.crew import LINE, SIZE, STALLED, WORKER
 from lockstep.apps.md.timestep.division import CORNER, HIGH, LENGTH, LOW, PERIOD, REACH
 from lockstep.apps.md.timestep.tile import (
@@ -14,6 +13,7 @@ from lockstep.apps.md.timestep.tile import (
     BUSY_NS,
     COST_MAX_NS,
     COST_NS,
+    HELPED_NS,
     LINKS,
     MOVING,
     TERMS,
@@ -50,7 +50,7 @@ def forget_costs(tile: Tile) -> None:
 
 @also_compiled
 def _busy_ns(tile: Tile) -> int:
-    clocks, helped_ns = tile.clocks, tile.lists.queues[tile.standing[WORKER], HELPED_NS]
+    clocks, helped_ns = tile.clocks, tile.flags[tile.standing[WORKER], HELPED_NS]
     return int(clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING] + helped_ns)
 
 

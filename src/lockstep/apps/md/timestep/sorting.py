@@ -34,10 +34,11 @@ from lockstep.apps.md.timestep.crew import (
     fields_of,
     meet,
 )
-from lockstep.apps.md.timestep.division import SHAPE, keys_of
+from lockstep.apps.md.timestep.division import BOTTOM, SHAPE, TOP, keys_of
 from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, ID, POINT
 from lockstep.apps.md.timestep.rows import copy
 from lockstep.apps.md.timestep.tile import (
+    ALL_VIEWS,
     ARRIVED,
     BEGIN,
     END,
@@ -184,12 +185,12 @@ def find_views(
 ) -> Indices:
     """Finds the rows in each view's box, and places the tiles among the points.
 
-    Returns where the message for each partner begins, and where the last ends.
+    Returns where the message to each partner begins, that from each, and where the last ends.
     """
     worker, size, state, views = tile.standing[WORKER], tile.standing[SIZE], tile.state, tile.views
     counts, seats, at = room.seen, len(room.seen), 0
     counts[worker, :readers], counts[worker, -1] = 0, count
-    for view in range(state[VIEWS]):
+    for view in range(state[ALL_VIEWS]):
         views[view, BEGIN], box = at, boxes[view]
         if at + count + _SPARE > len(tile.sent):
             raise MemoryError("a core shares too many atoms")
@@ -249,27 +250,28 @@ def fill_views(tile: Tile, room: Room, table: Reals) -> None:
 def with_ghosts(
     tile: Tile, spots: Reals, shared: Indices, bins: Reals
 ) -> tuple[Indices, Indices, Reals]:
-    """Sorts all the tile's points. Partners hold the `shared` atoms.
+    """Sorts the tile's points within the `bins`. Partners hold the `shared` atoms.
 
     Returns their rows, where each bin starts, and their table. After as many rows as that is wide
     come *edges*: for each place, a bit for each of the eight from there on that is at the border.
     """
     base, count = signed(tile.rows[0]), signed(tile.rows[1] - tile.rows[0])
-    gap = -count % BLOCK
-    size = tile.state[GHOSTS_END] - base - gap
-    table, is_shared = np.empty((IDS + 1, size + _SPARE)), np.ones(size, np.uint8)
-    for i in range(size):
+    gap, size, box = -count % BLOCK, 0, bins[BOTTOM : TOP + 1].ravel()
+    rows, table = _room_for(tile.state[GHOSTS_END] - base - gap)
+    for i in range(len(rows) - _SPARE):
         row = unsigned(base + i + gap * (i >= count))
-        table[0, i], table[1, i], table[2, i] = spots[row, 0], spots[row, 1], spots[row, 2]
+        anchor = spots[row, 0], spots[row, 1], spots[row, 2]
+        _note(rows, table, size, row, anchor)
+        size += anchors.is_in(box, anchor)
+    is_shared = np.ones(len(rows) + gap, np.uint8)
     is_shared[:count] = 0
     for row in shared:
         is_shared[unsigned(row)] = 1
     order, starts = _in_order(keys_of(table, size, bins), bins)
-    places, half, edge = np.zeros(2 * (size + _SPARE), np.int32), size + _SPARE, 0
+    places, half, edge = np.zeros(2 * len(rows), np.int32), len(rows), 0
     for at in range(size - 1, -1, -1):
-        i = order[at]
-        places[at] = row = base + i + gap * (i >= count)
-        places[unsigned(half + at)] = edge = (edge << 1 | is_shared[unsigned(i)]) & 255
+        places[at] = row = rows[unsigned(order[at])]
+        places[unsigned(half + at)] = edge = (edge << 1 | is_shared[unsigned(row - base)]) & 255
         for column in range(IDS + 1):
             table[column, at] = spots[unsigned(row), column]
     table[:, size:] = 0

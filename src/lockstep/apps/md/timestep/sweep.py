@@ -10,7 +10,7 @@ from lockstep.apps.kernels import atomics, simd, terms
 from lockstep.apps.kernels.kernel import Indices, Kernel, Out2, Reals, inlined, signed, unsigned
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import ballots, chunks, halos, shifts
-from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR, LISTED
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED
 from lockstep.apps.md.timestep.crew import (
     ROUND,
     SIZE,
@@ -26,12 +26,14 @@ from lockstep.apps.md.timestep.tile import (
     CARRIERS,
     CHUNK_NS,
     COUNTING,
+    CROSSING,
     DELIVERED,
     EARLY,
     FEEDERS,
     GHOSTS_END,
     GIVERS,
     HAS_FAILED,
+    HELPED_NS,
     HELPING,
     LINKS,
     MOVING,
@@ -106,6 +108,7 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     halos.clear(part, tile.rows[0], ghosts)
     for stage in range(_STAGES):
         charge(tile, ADDING)
+        before = tile.clocks[WAITING]
         _wait(tile, boxes, job, stage)
         if stage == _BORDER:
             first, end = ghosts * job.points.shape[1], state[GHOSTS_END] * job.points.shape[1]
@@ -117,7 +120,9 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
             raise_flag(tile, PROGRESS, standing[ROUND] + stage)
         elif stage == _RECEIVE:
             halos.add_own(tile, part, boxes.totals)
-            halos.add_received(tile, boxes.inbox, boxes.totals)
+            if len(tile.stripes):
+                tile.clocks[CROSSING] += tile.clocks[WAITING] - before
+                halos.add_received(tile, boxes.inbox, boxes.totals)
         if stage < _FINISH:
             charge(tile, ADDING)
             _work(tile, boxes, job, BORDER if stage == _BORDER else INTERIOR)
@@ -219,7 +224,7 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
                 if not tile.loot[1, block] and row < len(boxes.spare) - WIDTH:
                     tile.loot[0, looted], tile.loot[1, block], looted = block, 1, looted + 1
         place, count = chunks.take_over(lists.queues, owner, job.notes[NAME])[1], count + 1
-    atomics.add(lists.queues[owner], HELPED_NS, charge(tile, HELPING))
+    atomics.add(tile.flags[owner], HELPED_NS, charge(tile, HELPING))
     while not chunks.try_to_lock(lists.queues, owner):
         atomics.give_way()
     tile.standing[WAITED] += charge(tile, WAITING)
@@ -242,7 +247,8 @@ def _keep_going(tile: Tile, boxes: Boxes) -> None:
         raise ConnectionResetError(BROKEN_LINK)
     if state[POSTING] == _PACKS and have_raised(tile, state[TAKERS], PROGRESS, stamp + _INTERIOR):
         halos.take_back(tile, boxes.parts, boxes.totals)
-        halos.pack(tile, boxes.parts[tile.standing[WORKER]], boxes.totals, boxes.outbox)
+        if len(tile.stripes):
+            halos.pack(tile, boxes.parts[tile.standing[WORKER]], boxes.totals, boxes.outbox)
         raise_flag(tile, PACKED, stamp)
         state[POSTING] = _IS_PACKED
         charge(tile, ADDING)

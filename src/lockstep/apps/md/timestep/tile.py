@@ -12,8 +12,8 @@ from lockstep.apps.md.timestep.chunks import ListsIn
 from lockstep.apps.md.timestep.crew import LINE, WORKER, Indices2, Longs, Longs2, Out3, fields_of
 from lockstep.apps.md.timestep.tree import ADDRESSES, RelayIn
 
-PROGRESS, PACKED, DELIVERED, CAST, DECIDED, NOTES, FLAGS = range(0, 7 * LINE, LINE)
-"""A tile's flags, each in a cache line of its own. They hold stamps, which only grow."""
+PROGRESS, PACKED, DELIVERED, CAST, DECIDED, NOTES, HELPED_NS, FLAGS = range(0, 8 * LINE, LINE)
+"""A tile's flags, each in a cache line of its own. Most hold stamps, which only grow."""
 
 GIVERS, TAKERS, FEEDERS, CARRIERS = range(4)
 """The first entries of `Tile.state` have a bit for each of some tiles.
@@ -27,17 +27,22 @@ ARRIVED = 9
 """In a renewal: the bounds of the atoms that this worker has taken in."""
 VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, CHUNK_NS, HAS_FAILED, EARLY = range(11, 19)
 """The last counts the interior's chunks that were done before the border's."""
-BUSY_NS, COST_NS, TIMED, COST_MAX_NS, STATE = range(19, 24)
+BUSY_NS, COST_NS, TIMED, COST_MAX_NS = range(19, 23)
 """See `shifts.note_cost`."""
+ALL_VIEWS, STATE = range(23, 25)
+"""After the `VIEWS` that it writes come those that it expects from partners."""
 
-TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SORTING, LISTING, SINCE, CLOCKS = range(10)
+TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SORTING, LISTING, CROSSING, SINCE = range(10)
+CLOCKS = SINCE + 1
 """The entries of `Tile.clocks`: the nanoseconds in each phase, and when the present one began.
 
-Sorting includes its waits.
+Sorting includes its waits. Crossing is no phase, but the part of waiting that is for messages.
 """
 
-FROM, TO, WIRE, SENT, RECEIVED, HAS_ARRIVED, STRIPE = range(ADDRESSES, ADDRESSES + 7)
-"""A stripe has its link's `addresses`, its range of entries, and its place in the `wires`."""
+FROM, TO, IN_FROM, IN_TO, WIRE = range(ADDRESSES, ADDRESSES + 5)
+"""A stripe has its link's `addresses`, its entries in the outbox and the inbox, and its place in
+the `wires`."""
+SENT, RECEIVED, HAS_ARRIVED, STRIPE = range(WIRE + 1, WIRE + 5)
 
 BEGIN, END, TARGET, READER, LAPS, VIEW = 0, 1, 2, 3, 4, 7
 """A *view* is a range of `Tile.sent`, and where its copies begin: among another tile's ghosts, or
@@ -66,6 +71,7 @@ class Tile(NamedTuple):
     loot: Indices2
     """While it helps: the blocks that it has added to, and for each block whether it is one."""
     stripes: Longs2
+    """It has none for a round that its domain does alone."""
     wires: Out3
     """The stripes as they leave and as they arrive, which is packed, with a row for each word."""
     votes: RelayIn

@@ -81,5 +81,6 @@ class Tiling:
         return True
 
     def tiled(self, layout: Layout) -> Tiled:
-        own = self.boxes, self.cuts, self._reports, layout.bins_for(self.boxes[self._crew.worker])
+        bins = layout.bins_for(self.boxes[self._crew.worker])
+        own = self.boxes, self.cuts, self._reports, bins, bins.copy()
         return Tiled(layout.frame, layout.overlaps, layout.places, *own)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from lockstep.apps.md.forces.neighbours import WIDTH
 
 # For each row of a `Domain`: a seat's pairs, all else of a seat, and all that is shared.
-_PAIR_BYTES, _SEAT_BYTES, _SHARED_BYTES = 32 * WIDTH, 420, 1200
+_PAIR_BYTES, _SEAT_BYTES, _SHARED_BYTES = 32 * WIDTH, 500, 1400
 _ADDRESS_SHARE = 3  # Blocks take a quarter, and libraries a few GB.
 
 
