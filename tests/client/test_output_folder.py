@@ -10,7 +10,7 @@ from PIL import Image
 
 import lockstep
 from lockstep.cli import main
-from lockstep.output import sweep
+from lockstep.output import folder, sweep, table
 from lockstep.output.folder import NamedGap, Provenance
 from lockstep.output.output import Output
 from lockstep.output.ownership import InUse
@@ -121,6 +121,19 @@ def test_the_table_gains_columns_and_keeps_text_as_text(tmp_path):
     with (tmp_path / "values.csv").open(newline="") as file:
         rows = [(row["x"], row["note"], "list" in row) for row in csv.DictReader(file)]
     assert rows == [("0", "", 0), ("-1", "", 0), ("-2", "'=1,\"\n", 0), ("-3", "", 0)]
+
+
+def test_a_table_is_compared_again_only_after_a_change_or_for_verify(tmp_path, monkeypatch):
+    write(tmp_path, results(3))
+    (tmp_path / folder.DUE).write_text("{}")
+    passes, rows = [], table.rows
+    assert table.is_current(tmp_path)
+    monkeypatch.setattr(table, "rows", lambda out: passes.append(out) or rows(out))
+    assert table.is_current(tmp_path) and not passes
+    assert table.is_current(tmp_path, reads=True) and passes
+    (path := tmp_path / "edited").write_bytes((tmp_path / "values.csv").read_bytes()[::-1])
+    path.replace(tmp_path / "values.csv")
+    assert not table.is_current(tmp_path)
 
 
 def test_the_table_has_the_entries_of_dictionaries_and_room_for_later_values(tmp_path):

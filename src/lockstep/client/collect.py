@@ -250,7 +250,7 @@ class Collector:
             return False
         self._observe, self._stop = observe, lambda: False
         steps = range(record.first_result, min(end, record.published + 1, output.next_step))
-        lacks = (each for each in lacking.of(output.path) if each.cause is not Cause.UNMADE)
+        lacks = lacking.of(output.path, with_made=False)
         for last in sorted({each.steps[-1] for each in lacks if each.steps[-1] in steps})[::-1]:
             if output.hash_at(last) == hash_of_result(self._hasty_leader, self.status, last):
                 break

@@ -180,6 +180,15 @@ def values_of(published: Result) -> dict[str, Any]:
     }
 
 
+def stamp_of(file: Path | int) -> tuple[int, ...]:
+    """It changes with the file's bytes, whatever times a writer sets. Empty if there is no file."""
+    try:
+        found = os.stat(file)  # noqa: PTH116
+    except FileNotFoundError:
+        return ()
+    return found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns
+
+
 def step_of(line: bytes) -> int | None:
     try:
         return msgspec.json.decode(line, type=_Numbered).step

@@ -131,5 +131,5 @@ def _of_last_snapshot(out: Path, provenance: Provenance, due: Due, end: int) -> 
 def _of_made_files(out: Path, is_over: bool, reads: bool) -> Iterator[str]:
     yield from whole_check.flaws(out, reads)
     yield from ranks_files.flaws(out, reads)
-    if is_over and not table.is_current(out):  # Until then, any kill may leave it a row short.
+    if is_over and not table.is_current(out, reads):  # Until then, a kill may leave it short.
         yield f"{folder.VALUES} does not have the values of {folder.RESULTS}"

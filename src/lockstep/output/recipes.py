@@ -39,19 +39,15 @@ class Checksum:
 
     def before_change(self, fd: int, first: int) -> None:
         """No byte before that offset will change."""
-        if first < self._nbytes or self._stamp != _stamp_of(fd):
+        if first < self._nbytes or self._stamp != folder.stamp_of(fd):
             self._state, self._nbytes = xxhash.xxh3_128(), 0
 
     def digest(self, fd: int) -> bytes:
-        self._stamp = _stamp_of(fd)
+        self._stamp = folder.stamp_of(fd)
         while data := os.pread(fd, _READ_BYTES, self._nbytes):
             self._state.update(data)
             self._nbytes += len(data)
         return self._state.digest()
-
-
-def _stamp_of(fd: int) -> tuple[int, ...]:
-    return (found := os.fstat(fd)).st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
 
 
 class Recipe(NamedTuple):
