@@ -164,8 +164,8 @@ def test_tables_have_dictionaries_of_any_name_and_a_sweep_has_all_their_columns(
     write(tmp_path / "rate=1", results(3, values))
     sweep.write_table(tmp_path)
     columns = set()
-    for table in "rate=1/values.csv", "sweep.csv":
-        with (tmp_path / table).open(newline="") as file:
+    for path in "rate=1/values.csv", "sweep.csv":
+        with (tmp_path / path).open(newline="") as file:
             *_, row = csv.DictReader(file)
         assert columns <= (columns := {*row})
         assert [row[name] for name in ("patches.n", "lipid.heads.n", "late")] == ["3", "5", "7"]
