@@ -13,7 +13,7 @@ from PIL import Image
 import lockstep
 from lockstep.apps.analysis import AnalysisSettings
 from lockstep.apps.analysis.render import far_blockers, frame, png, tracer
-from lockstep.apps.analysis.render.camera import aim
+from lockstep.apps.analysis.render.camera import Camera, aim
 from lockstep.apps.analysis.render.fragments import SAMPLE_OFFSETS
 from lockstep.apps.analysis.settings import Distances
 from lockstep.client.inline import inline_results
@@ -158,6 +158,21 @@ def test_a_run_compiles_nothing_after_warm_up():
     with event.install_recorder("numba:compiler_lock") as recorder:
         list(lockstep.run_inline(program))
     assert not recorder.buffer
+
+
+def test_a_square_with_an_atom_for_each_ray_leaves_room_to_try_another_patch(monkeypatch):
+    counts, trace_row = [], tracer._trace_row
+
+    def counting(*given):
+        counts.append(((ends := trace_row(*given))[0], len(given[-2])))
+        return ends
+
+    monkeypatch.setattr(tracer, "_trace_row", counting)
+    spheres = np.array([[x + 0.5, y + 0.5, 5, 0.4, 0] for x, y in np.ndindex(32, 32)], np.float32)
+    camera = Camera(32, 32, None, None, 1.0, False, (0, 0), 0.0, 10.0)
+    tracer.trace(spheres, camera, tracer.Look(1, 1.0, 0, 0.0), [0, 32])
+    [(patches, room)] = counts
+    assert patches == 32 * 32 < room
 
 
 def test_bands_join_into_a_valid_png():

@@ -127,7 +127,8 @@ def trace(spheres: Array, camera: Camera, look: Look, cuts: list[int]) -> list[A
     rays = np.empty((2, _ACROSS**2, look.samples * simd.FLOATS), F)
     seen = np.empty(np.diff(starts).max(initial=0), np.bool_)
     square = _Square(rays[0], rays[1], np.empty(_ACROSS**2, F), seen)
-    room = np.empty((columns * SQUARE**2 * look.samples, _MASKS + 1 + look.samples), np.int32)
+    most = columns * SQUARE**2 * look.samples + 1  # A patch is begun before it proves empty.
+    room = np.empty((most, _MASKS + 1 + look.samples), np.int32)
     found, ends = [room[:0]], [0]
     for first, last in itertools.pairwise(cuts):
         end = ends[-1]
