@@ -153,3 +153,9 @@ def test_a_run_prefers_a_node_that_was_not_slow_and_that_no_other_is_still_leavi
     old = PackingRequest(1, 16, 0, ["n00"], owners={"n00", "n01"})
     parties = {"old": old, RUN: PackingRequest(1, 16, 0, [])}
     assert seat(parties, floor.nodes, {"n02"})[RUN] == ["n03"]
+
+
+def test_a_gang_with_large_snapshots_begins_on_enough_nodes_to_save_them():
+    story = Sized(3, SLOW_S, states=1, size=2 * 10**9)
+    story.run_until(lambda: story.sizes)
+    assert story.sizes[0] >= 3

@@ -18,6 +18,7 @@ from lockstep.protocol.record import RunRecord, RunSpec
 LINK_S = 1e-4
 """What a message between nodes costs beside the network's round trip."""
 _TRIPS_MAX = 6  # Over the usual: so long can exchanges take where machines stall.
+_BYTE_S = 1e-8  # For a node to save it twice, on a poor network or disk.
 _ALIKE = 1.2  # Sizes or speeds that are closer than this cannot be told apart.
 _FAR = 1.5
 _ESTIMATE_ERROR = 1.15  # A run begins on all that it is offered, unless that seems so much slower.
@@ -83,7 +84,7 @@ class GangSize:
         self._visits = Counter[int]()
         self._last: tuple[object, float] = (None, 0.0)  # What would follow it, and when it ended.
         self._analysis_s = self._measured_s = 0.0
-        self._launch_s = 1.0
+        self._launch_s, self._nbytes = 1.0, 0
         self._round_trip_s, self._node_cores = 0.0, 1.0
 
     def on_analysed(self, works: Sequence[Work]) -> None:
@@ -99,6 +100,7 @@ class GangSize:
         stint = (record.generation, layout.nodes, layout.owners)
         (expected, since), self._last = self._last, ((stint, record.saved + 1), at)
         turn_s, cores = max(work.turn_s for work in works), sum(map(cores_of, layout.nodes))
+        self._nbytes = sum(sum(work.nbytes) for work in works)
         costs_s = [cost_s for work in works for cost_s in work.costs_s]
         # Fixed ranks cannot even out their work, so the costliest sets the pace.
         simulation_s = sum(costs_s) if record.spec.ranks_max else max(costs_s) * len(costs_s)
@@ -230,8 +232,9 @@ class GangSize:
     def _step_s(self, nodes: int, now: _Pace | None = None) -> float:
         """From the nearest size that has been measured, with the work as it is `now`."""
         if (now := now or self._pace) is None:
-            cores = nodes * self._node_cores
-            return self._spec.step_core_s / self._at_once(cores) + self._exchanges_s(nodes)
+            busy_s = self._spec.step_core_s / self._at_once(nodes * self._node_cores)
+            saving_s = self._spec.snapshot_bytes * _BYTE_S / nodes
+            return max(busy_s + self._exchanges_s(nodes), saving_s)
         size = len(self._nodes)
         known = {n: e.pace for n, e in self._left.items() if not _are_alike(n, size)} | {size: now}
         near = min(known, key=lambda n: (n == 1 < nodes, abs(math.log(n / nodes))))
@@ -241,7 +244,9 @@ class GangSize:
         else:
             waits_s = then.waits_s * (math.log(nodes) / math.log(near) - 1)
         busy_s = self._busy_s(now, nodes * now.cores / size) - self._busy_s(then, then.cores)
-        return max(then.step_s + busy_s + waits_s, 1e-6)
+        # Time between the turns may go to saving, which more nodes share too.
+        saving_s = max(0.0, min(self._lost_s(then) - then.waits_s, self._nbytes * _BYTE_S / near))
+        return max(then.step_s + busy_s + waits_s + saving_s * (near / nodes - 1), 1e-6)
 
     def _exchanges_s(self, nodes: int) -> float:
         """Each takes about a round trip for each doubling of the nodes."""
