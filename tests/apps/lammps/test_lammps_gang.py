@@ -16,6 +16,8 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential, on_ranks
 from lockstep.apps.lammps import build, image, library
+from lockstep.apps.lammps.gang.program import simulation
+from lockstep.apps.lammps.start.survey import ScriptSurvey
 from lockstep.client import inline
 from tests.apps.lammps import comparing, random_molecules
 from tests.apps.lammps import test_lammps_files_and_loops as files_and_loops
@@ -245,3 +247,11 @@ def test_a_dump_in_parts_is_read_by_other_ranks_than_wrote_it(tmp_path, apart):
     (path := tmp_path / "in.test").write_text(script.replace("; ", "\n"))
     found = differential.joined(apart(on_ranks.run, path, 4, 1, timesteps_per_step=10))
     assert differential.differences(on_ranks.unbroken(path, 4, 60), found) == []
+
+
+def test_a_style_that_is_not_known_to_be_cheap_counts_as_costly():
+    def estimate_s(style):
+        survey = ScriptSurvey(atoms=1000, features={f"pair_style {style}": None})
+        return simulation([mock.Mock(survey=survey, kernels=None)], 4, 100).step_core_s
+
+    assert estimate_s("reaxff") > 20 * estimate_s("eam/alloy") > 20 * estimate_s("lj/cut")

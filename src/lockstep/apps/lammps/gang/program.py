@@ -12,6 +12,7 @@ from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.single_partition import Solo
+from lockstep.apps.lammps.start import miniature
 from lockstep.apps.md.forces.pair_style import styles
 
 RANKS = "ranks of a replica"
@@ -21,6 +22,7 @@ _VOID, _FOLLOWED = "pieces of the failed step", "carried before the failed step"
 
 _PAIRS, _EXCHANGES = 40, 4  # Usual ones: of an atom, and one after the other in a timestep.
 _KERNELS_GAIN = 6  # Under EAM, which gains least.
+_COSTLY_S = 2e-4  # For an atom under any style that is not known to be cheap.
 
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
@@ -41,8 +43,9 @@ def simulation(replicas: Sequence[Replica], each: int, timesteps: int) -> lockst
 def _timestep_s(replica: Replica) -> float:
     """In core-seconds, by its pair styles alone."""
     survey, gain = replica.survey, _KERNELS_GAIN if replica.kernels else 1
-    words = [word for name in survey.features if name.startswith("pair_") for word in name.split()]
-    return float(max(survey.atoms, 1) * styles.cost(words, ()).of(1, _PAIRS) / gain)
+    used = [name for name in survey.features if name.startswith("pair_style ")]
+    cheap_s = float(styles.cost((name.split()[1] for name in used), ()).of(1, _PAIRS)) / gain
+    return max(survey.atoms, 1) * (cheap_s if all(map(miniature.CHEAP.match, used)) else _COSTLY_S)
 
 
 def analysis(

@@ -20,7 +20,7 @@ from lockstep.apps.lammps.text.script import unquoted
 
 WHOLE_MAX = 50_000
 """So many atoms take about a second under a cheap potential. Under others, a tenth of them do."""
-_CHEAP = re.compile(
+CHEAP = re.compile(
     r"pair_style (adp|born|buck|coul|dpd|eam|gran|hybrid|lj|morse|soft|sw|table|tersoff|zbl|zero)\b"
 )
 _KEPT = 2_000
@@ -71,7 +71,7 @@ class Miniature(Interpreter):
             super().execute(words)
         if command in ("pair_style", "clear"):
             styles = commands.features_of([*map(unquoted, words)], self.lammps)
-            self._is_costly = command != "clear" and not all(map(_CHEAP.match, styles))
+            self._is_costly = command != "clear" and not all(map(CHEAP.match, styles))
         if command in (*_ADDING, "pair_style") and self._held > max(self._limit, self._kept):
             self._thin_out()
 
