@@ -5,6 +5,7 @@ import statistics
 import pytest
 
 from lockstep.controller.core.placement.balance import Balancer
+from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.gangs import deal, spread
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.protocol.layout import Topology, unpack_indices
@@ -92,6 +93,18 @@ def test_pieces_that_are_known_to_be_large_are_shared_out_from_the_start():
     story.owners[RUN].topology = Topology(weights=bytes([255] * 8 + [0] * 24))
     story.run_until(lambda: RUN in story.audit.records and story.record.plan.layouts)
     assert len({story.record.plan.layouts[0].owner(each) for each in range(8)}) >= 3
+
+
+@pytest.mark.parametrize(("analysis_s", "launches"), [(0.001, 1), (0.2, 2)])
+def test_uneven_pieces_move_only_if_that_repays_the_launch(monkeypatch, analysis_s, launches):
+    def learn(self, side, node, work, real=Costs.learn):
+        real(self, side, node, work)
+        self.nbytes = [10_000] * 8 + [0] * 24
+
+    monkeypatch.setattr(Costs, "learn", learn)
+    story = GangStory(ranks=32, costs_s=(0.1, analysis_s), steps=12, state_bytes=1, ranks_max=99)
+    story.finish()
+    assert len(counts(story.program)) == launches
 
 
 def test_no_node_gets_all_the_empty_pieces():

@@ -34,6 +34,10 @@ class Costs:
         """Of a whole step."""
         return sum(map(sum, self._cpu_s))
 
+    @property
+    def analysis_s(self) -> float:
+        return sum(self._cpu_s[Side.ANALYSIS])
+
     def on_saved(self, now: float) -> None:
         self.steps_seen += 1
         self._saved_at.append(now)

@@ -20,6 +20,9 @@ _FEEBLE_BELOW, _ABLE_ABOVE = 0.45, 0.6  # Of the median clock, in an elastic gan
 _EMPTY_BYTES = 1 << 20  # An empty piece still has its tasks, which cost as much as so many bytes,
 _EMPTY_PIECE = 0.65  # or among small pieces this share of the mean.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
+_LAUNCH_S, _LAUNCH_TURNS = 0.2, 0.3
+_SAVING_BYTE_S = 3e-9
+_UNSHIPPED = 0.5  # Of a node's excess of analysis: what other nodes do not take over.
 _SHARE_MIN = 0.05  # Of the nodes, or of their power. See journal/hundreds-of-machines.md.
 
 
@@ -144,6 +147,30 @@ def spread(
         owners[owners.index(fullest)] = name
         loads[fullest] -= 1
     return list(before) if may_stay and peak(before) < _GAIN_MIN * peak(owners) else owners
+
+
+def gain_s(
+    nbytes: Sequence[int],
+    analysis_s: float,
+    cores: Mapping[str, int],
+    before: Sequence[str],
+    after: Sequence[str],
+) -> float:
+    """By how much an elastic gang's step gets shorter if its partitions move so."""
+
+    def peak_s(owners: Sequence[str]) -> float:
+        loads = Counter[str]()
+        for name, size in zip(owners, nbytes, strict=True):
+            loads[name] += size
+        byte_s = _UNSHIPPED * analysis_s / (sum(nbytes) or 1)
+        return max(size * (_SAVING_BYTE_S + byte_s / cores[name]) for name, size in loads.items())
+
+    return peak_s(before) - peak_s(after)
+
+
+def launch_s(turn_s: float) -> float:
+    """What it costs to start the ranks again. They also lose what they have tuned."""
+    return _LAUNCH_S + _LAUNCH_TURNS * turn_s
 
 
 def _relative(

@@ -264,6 +264,8 @@ class Planner:
             is_urgent = gangs.matter(rates.keys() ^ (self._fitted or ()), rates, record.plan.owed)
             if is_settled or is_urgent or set(last.nodes).difference(rates):
                 owners = self._of_gang(record, before, [*rates])
+            if record.spec.ranks_max and owners != before and {*owners} == {*before}:
+                owners = owners if self._repays_launch(record, step, before, owners) else before
         elif rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
         elif set(last.nodes) - rates.keys():
@@ -307,6 +309,14 @@ class Planner:
             costs = self.costs.on_reference(self._clocks)
             return gangs.deal(costs, before, cores, speeds, returned)
         return gangs.place(record.spec.partitions, before, cores, speeds, returned)
+
+    def _repays_launch(
+        self, record: RunRecord, step: int, before: Sequence[str], owners: Sequence[str]
+    ) -> bool:
+        """On the same nodes. Only saving and analysis follow an elastic gang's partitions."""
+        cores = {name: self._membership.up[name].cores for name in owners}
+        gain_s = gangs.gain_s(self.costs.nbytes, self.costs.analysis_s, cores, before, owners)
+        return gain_s * (record.last_step - step) > gangs.launch_s(self._turn_s)
 
     def _nbytes(self, record: RunRecord) -> Sequence[int]:
         """Of each piece. To learn them from the first step costs an uneven gang a launch."""
