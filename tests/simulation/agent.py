@@ -85,7 +85,7 @@ class Agent(Shell):
                     self.vault.after(0.0001, self.vault.ask, effect.request)
                 case effects.ToController():
                     if isinstance(effect.message, control.Report):
-                        trip_s = self._world.network.round_trip_s
+                        trip_s = self._network.round_trip_s + self._network.to_leader_s
                         report = structs.replace(effect.message, round_trip_s=trip_s)
                         effect = effects.ToController(effect.controller, report)
                     message = self._world.on_upstream(self.host, effect.message)
@@ -189,7 +189,7 @@ class Agent(Shell):
 
     def _probe(self, peer):
         if self._network.listener(self, (peer.host, peer.port)):
-            self.tell(events.PeerReached(peer))
+            self.tell(events.PeerReached(peer, self._network.round_trip_s))
             self.wake()
 
     def _probe_speed(self, seconds):

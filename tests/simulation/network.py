@@ -95,6 +95,7 @@ class Network:
         self.listeners = {}  # By (machine, port): a process with an `accept` method.
         self.ends = {}
         self.jitter_s = 0.001
+        self.to_leader_s = 0.0  # What the round trip to a controller adds to the next.
         self.round_trip_s = 0.0002  # As nodes report it. Ranks feel it, if they have exchanges.
         self._blocked = Counter()
 

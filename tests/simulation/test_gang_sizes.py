@@ -159,3 +159,14 @@ def test_a_gang_with_large_snapshots_begins_on_enough_nodes_to_save_them():
     story = Sized(3, SLOW_S, states=1, size=2 * 10**9)
     story.run_until(lambda: story.sizes)
     assert story.sizes[0] >= 3
+
+
+def test_a_distant_leader_does_not_pass_for_a_slow_network():
+    world = World(0, cores=[2] * 8)
+    world.network.to_leader_s = 2 * SLOW_S
+    world.clock.run_for(8)
+    estimates = {"step_core_s": 8, "exchanges": EXCHANGES}
+    program = GangProgram(8, 4, lambda *_: 1, state_bytes=1000, ranks_max=99, estimates=estimates)
+    world.submit(RUN, program)
+    world.run_until(lambda: program.turns)
+    assert sizes_of(program) == [8]

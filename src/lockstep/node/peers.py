@@ -100,8 +100,9 @@ class Peers:
         await ended.wait()
         limit.cancel()
         if not to_agent.closed:
+            reached = events.PeerReached(peer, to_agent.round_trip_s)
             to_agent.close()
-            self.node.handle(events.PeerReached(peer), time.monotonic())
+            self.node.handle(reached, time.monotonic())
             self._wake()
 
     def _open(self, peer: Member) -> _Outgoing:

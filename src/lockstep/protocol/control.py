@@ -372,6 +372,7 @@ class Reached(Message, frozen=True):
     """Answers `Probe`, once the link works."""
 
     peer: str
+    round_trip_s: float = 0.0
 
 
 class LinkTimed(Message, frozen=True):

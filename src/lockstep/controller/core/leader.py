@@ -73,6 +73,7 @@ class Leader:
                 self.registrar.on_kept(node.member.name, message)
             case control.Reached(peer=peer):
                 self.membership.reached(node, peer)
+                self.registry.round_trips.on_reached(node.member.name, message.round_trip_s)
             case control.LinkTimed():
                 self._slow_links.on_timed(message)
 

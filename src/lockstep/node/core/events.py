@@ -47,6 +47,7 @@ class FromPeer:
 @dataclass(slots=True)
 class PeerReached:
     peer: Member
+    round_trip_s: float = 0.0
 
 
 @dataclass(slots=True)

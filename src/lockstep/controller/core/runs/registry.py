@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.membership.round_trips import RoundTrips
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs import crews, slow_disks
 from lockstep.controller.core.runs.coordinator import Coordinator
@@ -30,6 +31,7 @@ class RunRegistry:
         self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queue.Queue()
+        self.round_trips = RoundTrips(membership, context.term.epoch)
         self.caps: Callable[[], Mapping[str, int]] = dict  # On users' cores.
         self.ranks: dict[str, int] = {}  # By active run: its place in the order of turns.
         self._context = context
@@ -119,6 +121,7 @@ class RunRegistry:
         self._touched[run.record.id] = run
 
     def tick(self, now: float) -> None:
+        self.round_trips.tick(now)
         if now >= self._disks_at:
             self._disks_at = max(now, self._disks_at + slow_disks.LOOK_EVERY_S)
             records = (run.record for run in self.open.values())
@@ -202,6 +205,7 @@ class RunRegistry:
             for run_id, run in runs.items()
             if run_id not in too_large
         ]
+        self.queue.round_trip_s = self.round_trips.usual_s
         chosen = self.queue.allocate(entrants, membership.workers(), now, self.caps())
         # A task that is shipped over a slow link holds its run up too.
         guests = {name for name, case in membership.aside.items() if case.why != SLOW_LINK.why}

@@ -5,18 +5,15 @@ program's estimate and the network's round trip say. From then on its measured s
 """
 
 import math
-import statistics
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.protocol.control import Work
 from lockstep.protocol.gang import roams
 from lockstep.protocol.record import RunRecord, RunSpec
 
-LINK_S = 1e-4
-"""What a message between nodes costs beside the network's round trip."""
+_LINK_S, _MPI_S = 1e-4, 1e-5  # What a message costs beside the network's round trip.
 _TRIPS_MAX = 6  # Over the usual: so long can exchanges take where machines stall.
 _BYTE_S = 1e-8  # For a node to save it twice, on a poor network or disk.
 _ALIKE = 1.2  # Sizes or speeds that are closer than this cannot be told apart.
@@ -54,11 +51,6 @@ class _Left(NamedTuple):
 class Size(NamedTuple):
     nodes: int
     gain: float  # The present step's time, over that on so many.
-
-
-def round_trip_s(nodes: Iterable[NodeState]) -> float:
-    """Nodes have no links to each other before a run, so those to the leader stand in."""
-    return statistics.median_high([node.report.round_trip_s for node in nodes] or [0.0])
 
 
 def is_sized(spec: RunSpec) -> bool:
@@ -161,7 +153,7 @@ class GangSize:
             return False
         if self._spec.exchanges:
             return _TRIPS_MAX * self._exchanges_s(len(self._nodes)) > self._pace.waits_s > 0
-        return self._round_trip_s > LINK_S and self._pace.waits_s > 0
+        return self._round_trip_s > _LINK_S and self._pace.waits_s > 0
 
     def _fastest(self, least: int, most: int) -> int:
         """Of the measured sizes, and of others that lie a fifth apart."""
@@ -250,7 +242,8 @@ class GangSize:
 
     def _exchanges_s(self, nodes: int) -> float:
         """Each takes about a round trip for each doubling of the nodes."""
-        return self._spec.exchanges * (self._round_trip_s + LINK_S) * math.log2(nodes)
+        trip_s = self._round_trip_s + (_LINK_S if self._spec.ranks_max else _MPI_S)
+        return self._spec.exchanges * trip_s * math.log2(nodes)
 
     def _at_once(self, cores: float) -> float:
         """How many cores the ranks keep busy. Fixed ones wait for the fullest."""

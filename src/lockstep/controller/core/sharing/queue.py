@@ -78,6 +78,7 @@ class Queue:
     def __init__(self) -> None:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
         self.nodes_max: dict[str, int] = {}  # By run, or 0. Not even a node that heals adds to it.
+        self.round_trip_s = 0.0  # Between nodes.
         self._sizes: dict[str, int] = {}
         self._appetites: dict[str, Demand] = {}
         self.allowed: dict[str, caps.Allowance] = {}  # By user, for those who have a cap.
@@ -112,7 +113,7 @@ class Queue:
         entrants = self._within_caps(entrants, back, nodes, user_caps)
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
-        self._size_gangs(entrants, room, nodes)
+        self._size_gangs(entrants, room)
         held = {
             e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
         }
@@ -138,15 +139,12 @@ class Queue:
         self._claims = {run: p.claim or self._claims.get(run, 1.0) for run, p in parties.items()}
         return crews
 
-    def _size_gangs(
-        self, entrants: Sequence[Candidate], room: "_Room", nodes: Mapping[str, NodeState]
-    ) -> None:
+    def _size_gangs(self, entrants: Sequence[Candidate], room: "_Room") -> None:
         """Holds each to the size that would be best if it had the cluster to itself."""
-        round_trip_s = gang_size.round_trip_s(nodes.values())
         self.nodes_max = {each.record.id: each.record.spec.nodes_max for each in entrants}
         for each in entrants:
             if each.size:
-                each.size.face(each.record, round_trip_s, room.node_cores)
+                each.size.face(each.record, self.round_trip_s, room.node_cores)
         self._limit_gangs(entrants, room, {e.record.id: room.ceiling(e.record) for e in entrants})
 
     def _limit_gangs(
