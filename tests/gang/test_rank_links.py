@@ -93,6 +93,14 @@ def test_resets_at_either_end_lose_and_repeat_no_byte():
     assert ranks[1].switchboard._lines[0, 0].calls > 20
 
 
+def test_a_new_link_has_room_for_a_long_message_at_both_ends():
+    linked(*(ranks := (Rank(0), Rank(1))))
+    for number, rank in enumerate(ranks):
+        connection = rank.switchboard._lines[1 - number, 0].connection
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= 1 << 20
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
+
+
 def test_a_rank_that_makes_no_more_calls_still_sends_its_last_message_again():
     ranks = Rank(0), Rank(1)
     (one, other), record, count = linked(*ranks), bytes(range(250)) * 4, 0

@@ -267,7 +267,7 @@ class Placement:
         stalls.note(crews, cores)
         crews, cores = [crews[each] for each in working], [cores[each] for each in working]
         self._record = record = self._record.after(crews, cores)
-        if has_new_bench := stalls.choose([each.bit_count() for each in seated], record.price_s):
+        if has_new_bench := stalls.choose([each.bit_count() for each in seated], record.cut_s):
             post.go_around(stalls.benched)
         skin = self._skin
         if skin == self._listed_skin:

@@ -81,6 +81,11 @@ class Record(NamedTuple):
             self.waited_s * _MEMORY + math.fsum(each.all_s - each.busy_s for each in crews),
         )
 
+    @property
+    def cut_s(self) -> float:
+        """What the last one took."""
+        return self.price_s / _PAYBACK
+
     def for_other_cuts(self, domains: int) -> "Record":
         return self._replace(costs_s=np.zeros(domains), steps=0.0, missed_s=0.0)
 

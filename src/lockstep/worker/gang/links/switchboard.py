@@ -29,6 +29,7 @@ THREAD_NAME = "lockstep switchboard"
 _SILENCE_S = 60.0
 _PROBE_S = 2  # So soon, a caller that only waits learns of a reset that reached just the other end.
 _CALLERS_MAX, _NAP_S = 32, 2e-4
+_WINDOW_BYTES = 1 << 20
 _GREETING = struct.Struct("!3I2Q")
 _SIGNATURE_BYTES = 32
 _INQUIRY = 0
@@ -227,6 +228,9 @@ def _tune(connection: socket.socket) -> None:
     tls.tune(connection, _SILENCE_S)
     for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
         connection.setsockopt(socket.IPPROTO_TCP, option, _PROBE_S)
+    # A rare long message must not wait for the window to grow. SO_RCVBUF would stop all growth.
+    for least in (_WINDOW_BYTES, 1):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least)
 
 
 def _repeat(stream: Stream, connection: socket.socket) -> None:
