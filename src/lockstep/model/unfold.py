@@ -44,9 +44,6 @@ def unfold(
             changed_files.declare(recorder, analysis, piece)
             _add_name_check(recorder, analysis)
             _add_result(recorder, analysis, program.keep_on_request > 0)
-            # In the order of its rounds, or chains of small tasks would wait for a frame's tiles.
-            for task in recorder.graph.tasks if recorder.graph.is_bundled else ():
-                task.urgent = True
         _copy_borrowed(recorder)
         look_ahead.limit(recorder.graph, look_ahead.rounds_for(cores, program.partitions))
         if step != START:
