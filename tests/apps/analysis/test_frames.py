@@ -270,3 +270,12 @@ def test_a_frame_of_many_tasks_is_declared_without_reading_the_atoms(monkeypatch
     )
     monkeypatch.setattr(frame, "TASK_S", 5e-4)
     assert analyse(system_of(22, (2, 1, 1)), droplets(22))["frame"] and not read
+
+
+def test_a_scene_lacks_the_atoms_that_are_too_far_to_cast_shade(monkeypatch):
+    system, positions, sizes, trace = system_of(22, (8, 1, 1)), liquid(22), [], tracer.trace
+    monkeypatch.setattr(
+        tracer, "trace", lambda *given: sizes.append(len(given[0])) or trace(*given)
+    )
+    analyse(system, positions, occlusion_distance=3, width=100, height=100)
+    assert 3 / 8 < max(sizes) / len(positions) < 3.5 / 8  # Its halo has four whole cells.

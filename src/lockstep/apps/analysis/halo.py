@@ -95,6 +95,16 @@ def collect_halo(borders: list[Array], around: Around, half: bool = False) -> Ha
     return Halo(atoms["position"].copy(), atoms["type"].copy(), wraps.repeat(counts, axis=0), rows)
 
 
+def rows_near(halo: Halo, positions: Array, reach: float) -> Array:
+    """Those that are no images, within reach of the box around the positions.
+
+    A halo that is deeper than a cell is wide has whole cells, and so many atoms too far away.
+    """
+    rows, bounds = np.empty(len(halo.positions), np.intp), np.outer([1, -1], [np.inf] * 3)
+    given = frozen(positions, float), frozen(halo.positions, float), frozen(halo.wraps, np.int16)
+    return rows[: _choose_near(*given, reach * reach, bounds, rows)]
+
+
 class _Directions(NamedTuple):
     partners: list[int]
     sources: Array  # For each direction: the partner that lies there,
@@ -135,6 +145,25 @@ def _choose(
             rows[count] = row
             count += faces[row] & wanted == wanted
         counts[direction] = count - before
+
+
+@Kernel
+def _choose_near(
+    own: Array, others: Array, wraps: Array, reach_squared: float, bounds: Array, rows: Array
+) -> int:
+    for row in range(len(own)):
+        for axis in range(3):
+            bounds[0, axis] = min(bounds[0, axis], own[row, axis])
+            bounds[1, axis] = max(bounds[1, axis], own[row, axis])
+    count = 0
+    for row in range(len(others)):
+        square, images = 0.0, 0
+        for axis in range(3):
+            gap = max(bounds[0, axis] - others[row, axis], others[row, axis] - bounds[1, axis], 0.0)
+            square, images = square + gap * gap, images | wraps[row, axis]
+        rows[count] = row
+        count += (square <= reach_squared) & (images == 0)
+    return count
 
 
 def join_records(*parts: Array) -> Array:

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep.apps.analysis.halo import Halo
+from lockstep.apps.analysis.halo import Halo, rows_near
 from lockstep.apps.analysis.render import fragments, legend, png, tracer
 from lockstep.apps.analysis.render.bonds import Sticks
 from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim, drawn_box
@@ -27,7 +27,7 @@ from lockstep.apps.analysis.render.colours import parse_colour
 from lockstep.apps.analysis.render.fragments import Band
 from lockstep.apps.analysis.render.png import TRANSPARENT
 from lockstep.apps.analysis.render.tracer import SQUARE, Look
-from lockstep.apps.analysis.settings import AnalysisSettings, Distances
+from lockstep.apps.analysis.settings import TOUCHING, AnalysisSettings, Distances
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
@@ -292,7 +292,8 @@ def stage(
     lines: tuple[Sticks, Sticks] | None = None,
 ) -> list[Array]:
     """For each strip, the spheres that can show in it or shade those that do."""
-    inside = np.flatnonzero((halo.wraps[:, 0] | halo.wraps[:, 1] | halo.wraps[:, 2]) == 0)
+    reach = 1.01 * max(look.occlusion_distance, TOUCHING * max(radii))
+    inside = rows_near(halo, positions, math.inf if bonds or lines else reach)
     spheres = np.empty((len(positions) + len(inside), 5), np.float32)
     own, others = spheres[: len(positions)], spheres[len(positions) :]
     tracer.place(camera, positions, types, radii, own)
