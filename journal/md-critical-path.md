@@ -65,3 +65,40 @@ A C program did what a timestep does, on the same machines: seven pinned threads
 
 So a round that *also computes* costs 17 to 24 ms beyond its work, and not the bare 12: with all cores busy, a machine's host takes up to two of its eight away.
 Leaving out the worst four machines gains 14% of such a round, and costs 6% of the cores. Only two of them were still among the three worst a minute later.
+
+## Links, ballots and the skin
+
+| Change | Why | What the marks showed afterwards, on other machines |
+|---|---|---|
+| The skin is judged against all of a step's time, and waits grow with the lists' volume by 0.12. | That share is fitted to the C program's times for 170 and 500 kB. | It stays at 1.6 Å. With packing, a domain in the drops gets 0.33 MB in place of 1.66. |
+| A leg may last twice as long as a muster takes, and not only 0.1 s. | With costly timesteps, that limit put a ballot into every third. | 36 to 39 ballots in a step of the drops, in place of 69, although there are three times the renewals. |
+| Links are made at the launch: up to 80 for a worker and 512 for a crew, the first lanes first. | A link takes seven one-way trips, and after each cut some two of 448 ranks needed one. | From dealing to matched ids, 30 to 130 ms in place of 100 to 300. **A muster as a whole was hardly cheaper** (0.43 to 0.7 s), since those machines stalled more. |
+| A new link's window opens to 1 MiB at once, through `SO_RCVLOWAT`. | In about half of the steps, a pair of domains ended its save 0.2 s late, which looks like a TCP timer. | Behind a local relay, a first long swap takes 7 ms in place of 26. The 0.2 s did not show there. |
+
+With a skin fixed at 2.8 Å, a hot step's renewals and votes took 1.1 s in place of 2.2 to 2.6, in one run each. So the model is still too thin for hot atoms, since it leaves out the two ballots that come with each renewal. By the model, counting them gains 3%. They cannot simply be added, since a cold crystal has ballots that no skin spares.
+Not built either: deciding a ballot one timestep later, which needs a way back across a renewal, and waiting for the ids only when the first totals come, which is worth 2.3 s of 67.
+
+## Benching machines that stall
+
+With those changes, packed stripes and [the analysis's](spreading-the-analysis.md), two runs on a second set of machines still took 86 and 92 s. **One machine was 0.9 of the crews' waits on the path, and half of the halos' time.** Its host took 0.3 to 0.4 of its CPU time.
+The leader saw nothing, since a gang's speed counts only waits in the kernel's queue. The measured times of one run were replayed, with the worst machines given the times of others:
+
+| Left out | 0 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| The share of its time that the worst remaining machine loses | 0.41 | 0.17 | 0.09 | 0.065 | about 0.04 |
+| Milliseconds a round | 50.9 | 36.5 | 33.7 | 32.8 | 31.0 |
+| 30 ms over the share that it keeps | 50.8 | 36.1 | 33.0 | 32.1 | 31.2 |
+
+So all domains lose the share that the worst one does, and the model needs no fitted factor.
+
+| Option | Outcome |
+|---|---|
+| The leader takes the node out of the gang | Not built. It takes two or three steps and a launch, and which machines stall changes within 20 s. It would serve scripts too. |
+| Give such a domain fewer atoms | A stall is as long with fewer atoms. |
+| **An empty box, with votes and sums going around it** | Chosen. It costs one cut. The domain still saves its cells, lends its cores and times its stalls, so it can come back. |
+
+A worker counts each turn of a wait that takes over 1 ms, and what a timestep takes beyond the usual. Long timesteps average stalls out, so they bench nobody, and the cuts treat the machine as slow.
+A benched domain hands its vote to one other, and gets the outcome from it. In the tree it would have held up every ballot, and every timestep of a run with a global thermostat.
+
+On a third set of machines, one run with benching took **67 s, and one without 77**. Four to nine were benched.
+Policies were also scored on the stalls of four earlier runs, by the model above: a step took 9.5 s without benching, 7.6 s if a change had to repay two cuts, and 7.5 s for one. A longer memory, or a norm of all shares in place of the worst, changed less than a hundredth.
