@@ -18,6 +18,7 @@ import pytest
 import lockstep
 from lockstep.apps.atoms import formats
 from lockstep.apps.md.timestep import placement
+from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.bundle import loading
 from lockstep.client import rank_count
@@ -73,6 +74,12 @@ def in_crews(ranks, workers):
 def without_legs(monkeypatch):
     """Python then takes each timestep, so a test can watch it."""
     monkeypatch.setattr(Rounds, "compiled", lambda _: [])
+
+
+def with_depths(monkeypatch, *depths):
+    """One after another, whatever the clock says. On a crowded machine it may want a shell."""
+    turns = itertools.cycle(depths)
+    monkeypatch.setattr(Depths, "choose", lambda *_: next(turns))
 
 
 def run(folder, crews=None, **keys):

@@ -11,7 +11,7 @@ from lockstep.apps.md.timestep.tuning import Times
 from lockstep.apps.md.timestep.worker import Worker
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
-from tests.apps.md.harness import run, run_file
+from tests.apps.md.harness import run, run_file, with_depths
 from tests.apps.md.test_md_tiles import keys_for
 from tests.apps.md.test_md_timestep import MELT, STAGES, bytes_of
 from tests.waiting import eventually
@@ -126,6 +126,7 @@ def test_a_slow_node_gets_fewer_atoms_within_a_step(tmp_path, monkeypatch):
     keys["lattice"] = {"cells": [24, 5, 5], "density": 0.8}
     monkeypatch.setattr(Placement, "_times", times)
     monkeypatch.setattr(Placement, "note_renewals", at_once)
+    with_depths(monkeypatch, 0)
     run(tmp_path, (2, 1), **keys)
     assert int((tmp_path / "held").read_text()) < 0.3 * 24 * 5 * 5 * 4
 

@@ -6,7 +6,7 @@ import pytest
 from lockstep.apps.kernels.kernel import Kernel, Out2
 from lockstep.apps.md.timestep import packing, placement
 from lockstep.apps.md.timestep.tile import FROM, SENT, STRIPES, TO
-from tests.apps.md.harness import run
+from tests.apps.md.harness import run, with_depths
 from tests.apps.md.test_md_timestep import MELT
 
 ODD = [0.0, -0.0, np.inf, -np.inf, np.nan, 5e-324, 1e308, 2.0**127, 2.0**128, 2.0**-128, 2.0**-129]
@@ -45,5 +45,6 @@ def test_forces_travel_in_half_their_bytes(tmp_path, monkeypatch):
         (tmp_path / f"bytes {self.domain.number}").write_text(str(stripes[:, SENT].sum() / rows))
 
     monkeypatch.setattr(placement.Placement, "renew_keys", noting)
+    with_depths(monkeypatch, 0)
     run(tmp_path, (2, 1), **MELT, timesteps_per_step=130)
     assert [4 < float(each.read_text()) < 16 for each in tmp_path.glob("bytes *")] == [True] * 2

@@ -9,17 +9,11 @@ from lockstep.apps.md.timestep import legs, tile, tuning
 from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.stalls import Stalls
-from tests.apps.md.harness import run
+from tests.apps.md.harness import run, with_depths
 from tests.apps.md.test_md_musters import restless
 from tests.apps.md.test_md_placement import space_of, spray
 from tests.apps.md.test_md_tiles import COUPLED, keys_for
 from tests.apps.md.test_md_timestep import MELT, STAGES, bytes_of, droplet
-
-
-def with_depths(monkeypatch, *depths):
-    """One after another, from the second step on."""
-    turns = itertools.cycle(depths)
-    monkeypatch.setattr(Depths, "choose", lambda *_: next(turns))
 
 
 def a_bar_of(kind):
