@@ -124,6 +124,22 @@ def test_a_task_that_would_hardly_get_on_in_the_waits_keeps_its_core():
         assert program.turns[-1].step <= step + 1
 
 
+def test_a_turn_begins_without_the_cores_of_a_user_s_long_tasks():
+    world = World(0, cores=[8, 8])
+    options = {"state_bytes": 1000, "ranks_max": 99, "malleable": True, "is_bundled": False}
+
+    def cost_s(side, step, partition):
+        return (2, 3.5 if partition < 3 else 0.01)[side]
+
+    program = GangProgram(16, 14, cost_s, 1, **options)
+    world.submit(RUN, program, "auto:no-ship,no-move", nodes_min=2)
+    world.run_until(lambda: len(program.turns) == 5)
+    lanes = [host.agent.node.runs[RUN].attempt.lanes[Side.SIMULATION] for host in world.hosts]
+    while len(program.turns) < 12:
+        world.clock.run_for(0.05)
+        assert not any(lane.waiting for lane in lanes)
+
+
 def test_short_tasks_share_the_waits_and_a_pause():
     story = Malleable(lambda _: (4, 1), waits=0.1, steps=12)
     story.finish()

@@ -80,6 +80,8 @@ class Division:
         left, has_begun = self._allowed(record, table), table.running[self._lane.tenant] > 0
         if has_begun or self._analysis.computed_through() >= step - 1:  # Or else tasks will come.
             left = min(left, self._tasks(table))
+        if not has_begun and record.spec.policy.lends and table.granted == [record.id]:
+            left = max(left, self._kept(table))
         return max(1, min(ranks, sharing.cores_for(record, table) - left))
 
     def needs(self, record: RunRecord, table: CoreTable) -> float:
@@ -158,6 +160,13 @@ class Division:
         lane = self._analysis.lane
         begun = table.running[lane.tenant] + table.suspended_of(lane.tenant)
         return max(0, lane.waiting + begun - lane.short.idle - self._has_lasting_guest(table))
+
+    def _kept(self, table: CoreTable) -> int:
+        """The cores of long tasks that a turn cannot suspend. Other nodes would spin for those."""
+        long_s, lane = max(_LONG_TASK * self._turn_s, sharing.MOVES_S), self._analysis.lane
+        tasks = (row.item for row in table.rows if row.item and row.item.lane is lane)
+        kept = (task for task in tasks if not (self._lane.hosts and task.may_be_guest))
+        return sum(task.predicted_s > long_s for task in kept)
 
     def _has_lasting_guest(self, table: CoreTable) -> bool:
         """Whether a task is suspended on the turn's first core, which is never given back."""
