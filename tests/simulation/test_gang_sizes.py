@@ -170,3 +170,9 @@ def test_a_distant_leader_does_not_pass_for_a_slow_network():
     world.submit(RUN, program)
     world.run_until(lambda: program.turns)
     assert sizes_of(program) == [8]
+
+
+def test_among_sizes_that_seem_alike_a_gang_begins_on_one_that_is_safe_either_way():
+    story = Sized(6, SLOW_S / 5, states=1)
+    story.run_until(lambda: story.sizes)
+    assert 3 <= story.sizes[0] <= 5

@@ -16,9 +16,14 @@ from lockstep.protocol.record import RunRecord, RunSpec
 _LINK_S, _MPI_S = 1e-4, 1e-5  # What a message costs beside the network's round trip.
 _TRIPS_MAX = 6  # Over the usual: so long can exchanges take where machines stall.
 _BYTE_S = 1e-8  # For a node to save it twice, on a poor network or disk.
+_TICK_S = 1e-6  # No step is shorter.
 _ALIKE = 1.2  # Sizes or speeds that are closer than this cannot be told apart.
 _FAR = 1.5
-_ESTIMATE_ERROR = 1.15  # A run begins on all that it is offered, unless that seems so much slower.
+_ERRORS = (
+    0.5,
+    2.0,
+)  # By so much the estimate of the exchanges may be off, against that of the work.
+_LEEWAY = 1.05  # In favour of all that is offered, since estimates know little of the analysis.
 _NODE_PRICE = 0.04  # An exponent: twice the nodes must be 3% faster.
 _GAIN_MIN = 0.02
 
@@ -121,13 +126,13 @@ class GangSize:
     def choose(self, record: RunRecord, least: int, most: int, held: int) -> int:
         """A size within these bounds. The run was last given `held` nodes."""
         if not (self._pace or self._left or self._is_inherited):
-            return self._unless_far_worse(most, least, most)
+            return self._safest(least, most)
         layouts, now = record.plan.layouts, len(self._nodes)
         if not (self._pace and layouts and self._nodes == frozenset(layouts[-1].nodes)):
             return max(least, min(held or most, most))
-        if not least <= now <= most:
-            return self._unless_far_worse(max(least, min(now, most)), least, most)
         best, steps = self._fastest(least, most), record.last_step - record.saved - _MOVE_STEPS
+        if not least <= now <= most:
+            return best if self.is_harmed_by(forced := max(least, min(now, most)), best) else forced
         if self._score(best) < (1 - _GAIN_MIN) * self._score(now):
             return best if self._pays(best, steps) else now
         nearest = (int(now * _TRIAL_RATIO), math.ceil(now / _TRIAL_RATIO))
@@ -156,15 +161,25 @@ class GangSize:
         return self._round_trip_s > _LINK_S and self._pace.waits_s > 0
 
     def _fastest(self, least: int, most: int) -> int:
-        """Of the measured sizes, and of others that lie a fifth apart."""
-        sizes = [least]
-        while sizes[-1] < most:
-            sizes.append(min(most, math.ceil(sizes[-1] * _ALIKE)))
-        return min([*sizes, *(n for n in self._left if least <= n <= most)], key=self._score)
+        measured = (each for each in self._left if least <= each <= most)
+        return min([*_sizes(least, most), *measured], key=self._score)
 
-    def _unless_far_worse(self, nodes: int, least: int, most: int) -> int:
-        best = self._fastest(least, most)
-        return best if _ESTIMATE_ERROR * self._score(best) < self._score(nodes) else nodes
+    def _safest(self, least: int, most: int) -> int:
+        """The size that loses least against the best one, whichever way the estimates err."""
+        if not self._spec.exchanges:
+            return most
+        regrets = dict.fromkeys(_sizes(least, most), 1.0)
+        for error in _ERRORS:
+            times_s = {nodes: self._estimate_s(nodes, error) for nodes in regrets}
+            best_s = min(times_s.values())
+            regrets = {n: max(regret, times_s[n] / best_s) for n, regret in regrets.items()}
+        safest = min(regrets, key=regrets.__getitem__)
+        return safest if _LEEWAY * regrets[safest] < regrets[most] else most
+
+    def _estimate_s(self, nodes: int, error: float = 1.0) -> float:
+        busy_s = self._spec.step_core_s / self._at_once(nodes * self._node_cores)
+        saving_s = self._spec.snapshot_bytes * _BYTE_S / nodes
+        return max(busy_s + error * self._exchanges_s(nodes), saving_s, _TICK_S)
 
     def _leave_for(self, nodes: frozenset[str]) -> None:
         if self._pace:
@@ -224,9 +239,7 @@ class GangSize:
     def _step_s(self, nodes: int, now: _Pace | None = None) -> float:
         """From the nearest size that has been measured, with the work as it is `now`."""
         if (now := now or self._pace) is None:
-            busy_s = self._spec.step_core_s / self._at_once(nodes * self._node_cores)
-            saving_s = self._spec.snapshot_bytes * _BYTE_S / nodes
-            return max(busy_s + self._exchanges_s(nodes), saving_s)
+            return self._estimate_s(nodes)
         size = len(self._nodes)
         known = {n: e.pace for n, e in self._left.items() if not _are_alike(n, size)} | {size: now}
         near = min(known, key=lambda n: (n == 1 < nodes, abs(math.log(n / nodes))))
@@ -238,7 +251,7 @@ class GangSize:
         busy_s = self._busy_s(now, nodes * now.cores / size) - self._busy_s(then, then.cores)
         # Time between the turns may go to saving, which more nodes share too.
         saving_s = max(0.0, min(self._lost_s(then) - then.waits_s, self._nbytes * _BYTE_S / near))
-        return max(then.step_s + busy_s + waits_s + saving_s * (near / nodes - 1), 1e-6)
+        return max(then.step_s + busy_s + waits_s + saving_s * (near / nodes - 1), _TICK_S)
 
     def _exchanges_s(self, nodes: int) -> float:
         """Each takes about a round trip for each doubling of the nodes."""
@@ -288,6 +301,14 @@ class GangSize:
             since_s = self._left[known].at_s
         has_rested = self._measured_s - since_s >= min(patience, _PATIENCE_MAX) * cost_s
         return has_rested and max(hope_s, _HOPE_MIN * pace.step_s) * steps >= cost_s
+
+
+def _sizes(least: int, most: int) -> list[int]:
+    """Not every one: they lie a fifth apart."""
+    sizes = [least]
+    while sizes[-1] < most:
+        sizes.append(min(most, math.ceil(sizes[-1] * _ALIKE)))
+    return sizes
 
 
 def _are_alike(one: int, other: int) -> bool:

@@ -156,6 +156,8 @@ class Queue:
             record, run = each.record, each.record.id
             if each.size and run in offers and gang_size.is_sized(record.spec):
                 most = min(offers[run], room.ceiling(record))
+                if most == room.limits.get(run):  # It has what it chose.
+                    continue
                 held = self._sizes.get(run, len(each.crew))
                 size = each.size.choose(record, min(room.least(each), most), most, held)
                 if size < most:
