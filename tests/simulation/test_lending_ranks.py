@@ -32,6 +32,14 @@ def test_an_analysis_that_fits_the_waits_costs_no_time():
     assert in_turns.step_s(5, 15) > 3.7
 
 
+def test_a_brief_analysis_of_short_steps_runs_between_the_turns():
+    kind = {"ranks_max": 99, "malleable": True, "state_bytes": 1000}
+    story = GangStory(costs_s=(0.4, 0.02), steps=20, waits=1 / 4, **kind).reach(4)
+    while story.record.published < 15:
+        story.clock.run_for(0.005)
+        assert not guests(story)
+
+
 def test_a_user_s_analysis_runs_between_the_turns():
     options = {"costs_s": (2.0, 0.8), "steps": 10, "waits": 1 / 3, "state_bytes": 1000}
     (story := GangStory(is_bundled=False, **options)).finish()

@@ -114,6 +114,11 @@ class Division:
         tasks = (*begun, *(entry[2] for entry in lane.heap[:1]))
         return self._lane.hosts and self._lane.has_guests and all(t.is_bundled for t in tasks)
 
+    def prefers_pause(self, record: RunRecord, table: CoreTable) -> bool:
+        """A brief analysis ends sooner than the agent's work for it would stall a turn's ranks."""
+        own_s = self._analysis.gauge(0, 1.0).cost_s / sharing.cores_for(record, table)
+        return own_s < sharing.MOVES_S and self._turn_s < sharing.SHORT_STEP_S
+
     def begin_turn(
         self, figures: Figures, step_s: float, tell: Callable[[Offer | Recall], None] | None
     ) -> None:

@@ -227,6 +227,7 @@ class Gang:
         fills_waits = self.division.may_overlap(table)
         if fills_waits and self.division.do_waits_suffice:
             return True  # All nodes would stand still for this one's last tasks.
+        fills_waits = fills_waits and not self.division.prefers_pause(self.record, table)
         if (shares or fills_waits) and self._analysis.computed_through() >= stint.step - 2:
             return True
         spare = max(0, cores - rows)
