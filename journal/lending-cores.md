@@ -35,7 +35,7 @@ A gang hosts only under `auto`, alone on its node, and not while a result is ove
 
 A node whose waits could serve more tasks than it has asks other nodes for theirs.
 
-**Strangers.** A waiting rank yields now and then, for the node's services. After a yield that took over 0.5 ms, it makes none for 50 times as long. Beside a stranger with a fifth of one of three small nodes, that raised `md` from 0.22 to 0.59 of the ideal, in one run.
+**Strangers.** A waiting rank yields now and then, for the node's services. After a yield that took over 0.5 ms, a node's ranks [yield only together](strangers.md).
 
 ## Measured
 
