@@ -89,6 +89,7 @@ while shared[LOOKS] < looked + 20_000:
 assert looks > 20 and awake < 0.02 * looks, (awake, looks)
 assert shared[AWAKE] - was_awake < 200, shared.tolist()
 assert batons.take_waits_s()[0][1] > 0
+assert 0 < batons.take_spells() <= batons.waits()[0] and not batons.take_spells()
 """)
 
 

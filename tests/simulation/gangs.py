@@ -28,6 +28,7 @@ class GangProgram(Program):
     launch_s: float = 0.2
     ranks_max: int = 0
     waits: float = 0.0  # The share of each turn for which the ranks wait for each other.
+    wait_s: float = 0.002  # The length of one such wait.
     lingering: float = 0.1  # How often a node's ranks do not leave a step in time.
     # The further seconds of a step on so many nodes.
     exchanges_s: Callable[[int], float] = lambda nodes: 0.0
@@ -286,4 +287,5 @@ class GangPool(Pool):
             if 0 in launcher.states and not launcher.is_abandoned:
                 self._program.turns.append(effect.message)
             waits_s = self._program.waits * wall_s
-            self._reply(launcher, work.Turned(reports, usage, turn_s, True, waits_s=waits_s))
+            waits = {"waits_s": waits_s, "spells": int(waits_s / self._program.wait_s)}
+            self._reply(launcher, work.Turned(reports, usage, turn_s, True, **waits))

@@ -32,12 +32,16 @@ def test_an_analysis_that_fits_the_waits_costs_no_time():
     assert in_turns.step_s(5, 15) > 3.7
 
 
-def test_a_brief_analysis_of_short_steps_runs_between_the_turns():
-    kind = {"ranks_max": 99, "malleable": True, "state_bytes": 1000}
-    story = GangStory(costs_s=(0.4, 0.02), steps=20, waits=1 / 4, **kind).reach(4)
-    while story.record.published < 15:
+@pytest.mark.parametrize(
+    ("analysis_s", "wait_s", "lends"), [(0.02, 5e-5, False), (0.02, 2e-3, True), (0.2, 5e-5, True)]
+)
+def test_only_a_brief_analysis_beside_short_waits_runs_between_the_turns(analysis_s, wait_s, lends):
+    kind = {"ranks_max": 99, "malleable": True, "state_bytes": 1000, "wait_s": wait_s}
+    story, lent_s = GangStory(costs_s=(0.4, analysis_s), steps=20, waits=0.45, **kind).reach(4), 0
+    while story.record.published < 14:
         story.clock.run_for(0.005)
-        assert not guests(story)
+        lent_s += 0.005 * bool(guests(story))
+    assert (lent_s / 10 > 0.01) == lends
 
 
 def test_a_user_s_analysis_runs_between_the_turns():

@@ -164,6 +164,7 @@ class Turned(Message):
     lent_s: Seconds = 0.0  # Of all ranks: they waited, and a task had the core.
     waits_s: Seconds = 0.0  # That, and the time for which they spun.
     may_lend: bool = True  # False once a task could not be suspended.
+    spells: int = 0  # The number of those waits.
 
 
 class Span(Struct, array_like=True, gc=False):

@@ -17,7 +17,7 @@ from lockstep.linux import preload, syscalls
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
 _FIELDS += ["is_void", "may_roam", "thread", "inbox", "taken_ns", "awaits_guest"]
-_FIELDS += ["passer", "has_monitor"]
+_FIELDS += ["passer", "has_monitor", "spells"]
 _FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
 _SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 
@@ -99,6 +99,11 @@ class Batons:
         times = self._seats[["waited_ns", "lent_ns"]].tolist()
         self._seats["waited_ns"] = self._seats["lent_ns"] = 0
         return [(polled_ns / 1e9, lent_ns / 1e9) for polled_ns, lent_ns in times]
+
+    def take_spells(self) -> int:
+        """How often the seats have begun to wait, likewise."""
+        count, self._seats["spells"] = int(self._seats["spells"].view(np.uint32).sum()), 0
+        return count
 
     def connection_errors(self) -> list[int]:
         """The errno with which each rank has lost a connection to another, or 0."""

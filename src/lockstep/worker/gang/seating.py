@@ -163,6 +163,7 @@ class Seating:
         turned = work.Turned(reports, usage, now - self._began_at, may_replay)
         turned.lent_s = max(0.0, sum(lent_s for _, lent_s in waits_s))
         turned.waits_s = max(0.0, sum(map(sum, waits_s)))
+        turned.spells = self._batons.take_spells()
         turned.may_lend = not (self._gates and self._gates.have_refused())
         return turned
 

@@ -16,6 +16,7 @@ from lockstep.protocol.work import Offer, Recall, Turned
 _WAITS_MIN = 0.03  # Of the ranks' time. In fewer, a guest would only hold up its result.
 _WAITS_AMPLE = 0.4
 """In so many, even a long task gets on. They are the network's, which also makes musters dear."""
+_SHORT_WAIT_S = 200e-6  # On average. A loan takes as long.
 _LONG_TASK = 0.1  # Of a turn.
 _LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
 _NO_LOANS = (
@@ -39,6 +40,7 @@ class Division:
         self._turn_s = 0.0
         self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
         self._mostly_waits = False  # The whole gang does, and lends its cores meanwhile.
+        self._are_waits_short = False
         self._tail = -1, 0
         self._following: Following | None = None  # While cores may come and go.
 
@@ -114,10 +116,10 @@ class Division:
         tasks = (*begun, *(entry[2] for entry in lane.heap[:1]))
         return self._lane.hosts and self._lane.has_guests and all(t.is_bundled for t in tasks)
 
-    def prefers_pause(self, record: RunRecord, table: CoreTable) -> bool:
-        """A brief analysis ends sooner than the agent's work for it would stall a turn's ranks."""
-        own_s = self._analysis.gauge(0, 1.0).cost_s / sharing.cores_for(record, table)
-        return own_s < sharing.MOVES_S and self._turn_s < sharing.SHORT_STEP_S
+    def prefers_pause(self, cores: int) -> bool:
+        """Short waits hide none of the agent's work, which is most of a brief analysis."""
+        is_brief = self._analysis.gauge(0, 1.0).cost_s < sharing.MOVES_S * cores
+        return self._are_waits_short and is_brief
 
     def begin_turn(
         self, figures: Figures, step_s: float, tell: Callable[[Offer | Recall], None] | None
@@ -137,6 +139,7 @@ class Division:
             self._out.append(Log(f"run {run}: {_NO_LOANS}"))
         has_waits = turn.waits_s > _WAITS_MIN * turn.usage.wall_s
         self._work_s, self._waits_s, self._turn_s = turn.usage.useful_s, turn.waits_s, turn.turn_s
+        self._are_waits_short = turn.waits_s < _SHORT_WAIT_S * turn.spells
         self._waiting = turn.waits_s / (turn.turn_s or 1) * has_waits
 
     def _may_suspend(self, record: RunRecord) -> bool:

@@ -224,10 +224,9 @@ class Gang:
         cores = sum(owned[tenant] for tenant in analysis.family)
         shares = self._lane.is_malleable and cores > 1 and not self.division.is_overdue
         shares = shares and self.division.left(self.record, table) > 0
-        fills_waits = self.division.may_overlap(table)
+        fills_waits = self.division.may_overlap(table) and not self.division.prefers_pause(cores)
         if fills_waits and self.division.do_waits_suffice:
             return True  # All nodes would stand still for this one's last tasks.
-        fills_waits = fills_waits and not self.division.prefers_pause(self.record, table)
         if (shares or fills_waits) and self._analysis.computed_through() >= stint.step - 2:
             return True
         spare = max(0, cores - rows)

@@ -18,7 +18,7 @@ _SPARE_FROM_CORES = 4
 _SPARE_HYSTERESIS = 1.5
 _FIRST_STEP_S = 3.0  # A guess, for the first launch. Short steps lose little before the second.
 
-SHORT_STEP_S = 2.0
+_SHORT_STEP_S = 2.0
 """After a longer one, a pause costs little and brings its result much sooner."""
 
 MOVES_S = 0.05
@@ -30,7 +30,7 @@ FENCE_S = 0.02
 
 def wants_pause(record: RunRecord, figures: Figures) -> bool:
     """Whether the analysis gets all cores after the turn that begins with these `figures`."""
-    is_short = record.spec.policy.name == "auto" and figures.turn_s < SHORT_STEP_S
+    is_short = record.spec.policy.name == "auto" and figures.turn_s < _SHORT_STEP_S
     return figures.needs_pause or figures.is_shared or not is_short
 
 

@@ -61,6 +61,7 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t awaits_guest;   // A task has its core.
     _Atomic int32_t passer;  // The process that is handing the baton on.
     int32_t has_monitor;     // Something of the rank's was already at work when this turn began.
+    uint32_t spells;         // How often it has begun to wait.
 } __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
@@ -280,7 +281,7 @@ int sched_yield(void) {
     if (!may_pass) return syscall(SYS_sched_yield);
     if (mine->is_void) return errno = ECANCELED, -1;
     int64_t now_ns = lockstep_now_ns();
-    if (!goes_on_waiting(now_ns)) began_ns = polled_ns = now_ns;
+    if (!goes_on_waiting(now_ns)) began_ns = polled_ns = now_ns, mine->spells++;
     if (seats + mine->next != mine || mine->inbox > SHUT) {  // The timer may change the ring here.
         if (now_ns - mine->taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
