@@ -58,4 +58,4 @@ The rest of that analysis gets the cores between two steps, so a result can be a
 They only take turns once a task has had threads or child processes, or ranks keep sleeping, perhaps for a task's lock. The node's log says so. If the ranks leave a core on each node, steps of under 2 s follow each other without a pause while the analysis keeps up.
 Time in which a rank keeps calling `sched_yield`, as MPI does in all but its shortest waits, does not count as useful.
 Ranks that share a core pass it on when they wait in MPI or `sched_yield`, or else after 10 ms, by a signal.
-With under two ranks a core, all sit out in turn, for 1 ms, which evens out timesteps of 10 ms or more. Otherwise one shared core halves the speed. A gang moves, by starting again, whenever other nodes would make it 20% faster. It takes no more nodes than its ranks need, unless `--nodes-min` or `--nodes-max` asks for them.
+With under two ranks a core, all sit out in turn, for 1 ms, which evens out timesteps of 10 ms or more. Otherwise one shared core halves the speed. A gang moves, by starting again, whenever other nodes would make it 20% faster. It takes no more nodes than its ranks need, unless `--nodes-min` or `--nodes-max` asks for them, and [fewer if those are faster](sizing-gangs.md).

@@ -39,6 +39,6 @@ All these figures are rough. Each is one run of 14 or 16 steps, and the plain li
 
 - On four machines, the gang's loop was mostly slower than the plain library's, and on 16 it was not. Time them in turns, with more steps. The non-blocking calls of `image/mpi.c` are the first suspect.
 - Count the sums and barriers between two steps. At 9 ms each, they may be much of what lies outside the loop.
-- The status blames small or uneven shares and says that no change would gain much. But `charges` with 16 ranks took 11 s on four cores of one machine, and 20 or 31 s on four machines. Neither the advice nor the number of ranks heeds the latency.
+- `charges` with 16 ranks took 11 s on four cores of one machine, and 20 or 31 s on four machines. The advice and the number of nodes [now heed the latency](sizing-gangs.md), but the number of ranks does not.
 - In the steady steps of `charges` on 16 machines, the time under `simulation` added up to less than zero. The whole run's was positive. The likely cause is in `idle_time.py`, which counts a turn as work while it runs, and takes its waits off when it ends.
 - `md`'s `clusters` on 4, 8 and 16 machines was not run.

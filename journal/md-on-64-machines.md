@@ -56,8 +56,8 @@ The price: an elastic gang that shares its work out evenly now goes at the pace 
 
 ## Leads
 
-- `clusters` still starts again in step 2, when its pieces are first weighed. Each launch also forgets the cuts and the skin, so the step after it is slow too.
+- Each launch forgets the cuts and the skin, so the step after it is slow too.
 - Its ranks wait for longer than they work. The cuts, the way to the cells and the pause each end with the slowest node.
-- A run uses no more nodes than it has partitions, and takes that many even if fewer are faster. Nothing measures which number helps.
+- A run uses no more nodes than it has partitions. [Its steps decide](sizing-gangs.md) whether it takes fewer.
 - EAM needs fewer exchanges, such as densities from a wider halo. That was not built.
 - One traced run, on machines that had idled for 13 minutes, waited over 8 s for the analysis of step 0, and had simulated eight steps when its client was stopped after 35 s. Some ranks got under half of their cores' time. The cause is not known.

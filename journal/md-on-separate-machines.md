@@ -80,4 +80,3 @@ Saving the logs of a run on 2 of 32 nodes took 60 s. All nodes are asked in turn
 ## Leads
 
 - **A sound link can be accused.** On the 32, a node was set aside for its link in four of 18 runs, which once cost 18 s. One machine was caught twice and seems to have been slow, but another's leaving gained nothing. On four machines, sound links gave the echo only 10 to 33 MB/s, and the limit is 16. [The survey](slow-links.md#on-separate-machines) has replaced that trial.
-- The status says that the ranks' shares are small or uneven, and not that they wait for the network.

@@ -77,7 +77,7 @@ latency ÷ step time shows that the simulation waits at the lag limit.
 | Fair share | It gives all users equal numbers of cores, and passes on what one cannot use. It splits a user's share among that user's runs in the same way. Past use does not count. |
 | Starting | It starts a user's runs in order: the first as soon as there is room, and a further one while the demand of the others is below 1.5 times the user's share. A user who is alone gets at least two at once. |
 | Packing | It gives a run the fewest nodes that hold its share, so its cores can be off by about one node. It prefers empty nodes, larger ones for a run that is short of cores, and those with the memory that the run has used. It moves a run to less memory only if that is twice its use. |
-| Growing | It gives idle nodes to runs that have shown a use for them, up to one for each partition. |
+| Growing | It gives idle nodes to runs that have shown a use for them, up to one for each partition. A gang gets [only those that make it faster](sizing-gangs.md). |
 | Slow nodes | If the run's [policy](../docs/internals/architecture.md#moving-cores-and-work) moves work, it exchanges a node at under 35% of the median speed for an idle one. If none is idle, the run's other nodes take its partitions, memory permitting. |
 | Giving back | A node's new run works there once its program has loaded. The old run's partitions leave within four steps, or a gang's within five, and nothing is computed twice. |
 | After a fault | It returns a node that comes back to the runs that had lost it. For 30 s, or until the leader changes, it takes no node from them, except to keep `--nodes-max`. |

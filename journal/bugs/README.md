@@ -471,6 +471,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Placement and moving cores
 
+- [A gang began on too few nodes](a-gang-began-on-too-few-nodes.md)
+- [A gang took nodes that made it many times slower](a-gang-took-nodes-that-slowed-it.md)
 - [Short runs showed recovery time without a fault](a-start-was-called-a-recovery.md)
 - [With one long task for each core, a heal could take over 30 s](long-tasks-left-a-heal-no-slack.md)
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
