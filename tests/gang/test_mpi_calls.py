@@ -60,19 +60,23 @@ def test_confined_ranks_share_a_window(hosts, tmp_path, mpi):
 
 
 def test_ranks_on_other_hosts_add_to_a_window_and_read_it(hosts, tmp_path, mpi):
-    body = """MPI_Win window; double *sum;
-    MPI_Win_allocate(8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &sum, &window);
-    *sum = 0, x = rank + 1, MPI_Win_fence(0, window);
-    MPI_Accumulate(&x, 1, MPI_DOUBLE, 0, 0, 1, MPI_DOUBLE, MPI_SUM, window);
+    body = """enum { N = 10000 }; MPI_Win window; static double sums[N], own[N];
+    for (int at = 0; at < N; at++) own[at] = rank + 1;
+    MPI_Win_create(sums, sizeof sums, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    for (int n = 0; n < 20; n++) {
+        MPI_Win_fence(0, window);
+        for (int to = 0; to < 3; to++)
+            MPI_Accumulate(own, N, MPI_DOUBLE, to, 0, N, MPI_DOUBLE, MPI_SUM, window);
+    }
     MPI_Win_fence(MPI_MODE_NOSUCCEED, window), MPI_Barrier(MPI_COMM_WORLD);
     MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
-    MPI_Get(&x, 1, MPI_DOUBLE, 0, 0, 1, MPI_DOUBLE, window);
+    MPI_Get(&x, 1, MPI_DOUBLE, 0, N - 1, 1, MPI_DOUBLE, window);
     MPI_Win_unlock(0, window), MPI_Win_free(&window);"""
-    path = compiled(tmp_path, body + STEPS, mpi, ranks=3, steps=1)
-    assert values(hosts.submit(path)) == [[6] * 3]
+    run = hosts.submit(compiled(tmp_path, body + STEPS, mpi, ranks=3, steps=1), nodes_min=3)
+    assert values(run) == [[120] * 3] and not run.status().record.totals.recoveries
 
 
-def test_a_send_to_another_host_waits_for_no_receipt(hosts, tmp_path):
+def test_a_script_s_send_to_another_host_waits_for_no_receipt(hosts, tmp_path):
     body = """static char data[4000]; MPI_Request sent; int is_done = 1;
     if (rank == 0) MPI_Send(0, 0, MPI_INT, 2, 0, MPI_COMM_WORLD);
     if (rank == 2) MPI_Recv(0, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -86,6 +90,9 @@ def test_a_send_to_another_host_waits_for_no_receipt(hosts, tmp_path):
     }
     x = is_done;"""
     path = compiled(tmp_path, body + STEPS, sys.prefix, ranks=3, steps=1)
+    as_a_script = "from lockstep.apps.lammps.gang.rank import do_without_receipts\n"
+    main = "def main(rank): do_without_receipts(), "
+    path.write_text(path.read_text().replace("def main(rank): ", as_a_script + main))
     assert values(hosts.submit(path, nodes_min=3)) == [[1] * 3]
 
 

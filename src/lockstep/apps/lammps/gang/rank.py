@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import os
 import tempfile
 from collections.abc import Sequence
 from typing import Any
@@ -27,6 +28,17 @@ _OWED_FROM_BYTES = 1 << 16  # A replayed step that writes less on every rank has
 _SKIPPED = ("the box is tilted", "the system has two dimensions")
 """Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
 
+_FOR_WINDOWS = ("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "MPIR_CVAR_CH4_OFI_ENABLE_ATOMICS")
+
+
+def do_without_receipts() -> None:
+    """Over TCP, MPICH lets each send wait a round trip for the sake of one-sided calls.
+
+    LAMMPS makes none. They would crash from here on. See journal/scripts-over-tcp.md.
+    """
+    for name in _FOR_WINDOWS if os.environ.get("FI_PROVIDER") == "tcp" else ():
+        os.environ.setdefault(name, "0")
+
 
 def members_of(rank: int, count: int, replicas: int) -> range:
     """The ranks of one rank's replica."""
@@ -38,6 +50,7 @@ def main(rank: lockstep.Rank, replicas: Sequence[Replica]) -> None:
     members = members_of(rank.number, rank.count, len(replicas))
     number = rank.number // len(members)
     tempfile.tempdir = str(rank.scratch)  # A rank is killed, and removes nothing itself.
+    do_without_receipts()
     image.join(members)
     with image.session(replicas[number].files) as instance:
         loop = _Loop(rank, instance, replicas, number, members)

@@ -50,11 +50,6 @@ _OF_MPICH_3_3 = {  # It stops reading its settings at a value that it does not k
     if name.startswith("MPIR_CVAR_")
 }
 
-_NO_RECEIPTS = {  # With these on, each send of over 128 bytes waits for a whole round trip.
-    "MPIR_CVAR_CH4_OFI_ENABLE_RMA": "0",  # Windows then work by messages, as TCP makes them anyway.
-    "MPIR_CVAR_CH4_OFI_ENABLE_ATOMICS": "0",
-}
-
 _NO_SINGLE_COPY = {
     "MPIR_CVAR_CH4_CMA_ENABLE": "0",
     "OMPI_MCA_smsc": "^cma",
@@ -79,7 +74,6 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
-            chosen |= _NO_RECEIPTS
             chosen |= ports.variables_for(allowed) if (allowed := port_range()) else {}
         if interface != "lo":  # For a build that has only UCX, as Debian's.
             chosen |= {"UCX_TLS": "self,sm,tcp", "UCX_NET_DEVICES": interface}
