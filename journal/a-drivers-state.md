@@ -71,3 +71,6 @@ The rank's CPU time, on a host with a load of about 100. Old and new ran in turn
 | The fastest of 300 single timesteps, with both running at once | 2.48 to 2.50 ms | 2.61 to 2.72 ms |
 
 The third row did not repeat. Timed beside a fixed loop, which takes the host's load out, a timestep took 3.42 to 3.47 of that loop before, and 3.39 to 3.58 now. A quiet host has not measured it.
+
+On a quieter host, the save of those 32,000 atoms took 22 to 24 ms in 0.10.0 and 50 to 52 now. The restart file is 18 of that: a copy of the heap, LAMMPS's writing, and the heap put back. The rest is spread over searches of modules, open files and garbage, of about 3 ms each.
+Looking at the first words of a page before all of it gave 46 and 49 ms, which is within the noise. We stopped there, since 100 timesteps of those atoms take seconds.

@@ -32,3 +32,16 @@ These are milliseconds of CPU time a timestep, on one rank with 1,024 to 4,096 a
 | SNAP with ZBL | 10 | 8.0, 8.3, 7.3 | 52, 31, 31 | **3.9** |
 
 One call of LAMMPS's SNAP costs as much as 30 to 60 of the kernel's. A check of a sixteenth of the atoms in each step would save most of that, since SNAP and ACE compute atom by atom. It was not built: a difference at one atom could then pass 15 saved steps.
+
+## Winning that back
+
+We tried, and left it. On a quieter machine, tantalum with 1,024 atoms took 2.48 ms a timestep in 0.10.0 and 3.89 now, in steps of 100, and 4.1 and 17.8 in steps of 10, in one run each. So a check takes 140 ms, or 137 µs an atom, which is what LAMMPS's SNAP takes with energies. Our own part of it is one call of the kernel, or a sixtieth.
+
+| Idea | Why not |
+|---|---|
+| Check in a forked copy of the rank, while the rank goes on | It saves no CPU time, and a gang has all its cores. The step would have to be held, and later ones taken back. |
+| Check only atoms whose surroundings are of a new kind, and a sixteenth of the others | By count about 1.06 times 0.10.0, in place of 1.57. But a sample is no proof, and the faults that were found in kernels were mostly at single atoms. |
+| Check all atoms by a second, faster program of ours | That is one more SNAP to keep, and the judge would no longer be LAMMPS. |
+| Compare forces, and no energies | By estimate a third less, and it would have missed MTP's wrong energies. |
+
+Longer steps remain the remedy: by that count, 1,000 timesteps cost 6% more than in 0.10.0.

@@ -49,3 +49,9 @@ The C++ adapter and the analysis's kernels still come afterwards, one after the 
 On eight cores, a first run of SNAP waited 15 s for the sweep before the check, with most helpers idle, and 14 s for one kernel of the renewal after it. The analysis's chain takes 12 s.
 Now all kernels that do not depend on the run begin before the check, the slowest first. The analysis's come from a stand-in for the system, since the real one needs the potential's cutoff.
 An inline run of one timestep took 25, 24 and 24 s in place of 33, 34 and 32, in turn. The adapter's 4 s still come alone, and then 2 s for the integrator.
+
+## The rest in the same wave
+
+On eight cores, the main job was ready to submit after 27.8 s with a cold cache, of which its kernels took 94 core-seconds. The nodes compile nothing, since the client sends all along.
+A list of each kernel's start and end showed a wave of 13 s, then the adapter alone, and then 7 s for one kernel of the integrator, which depends on nothing in the run.
+The integrator's kernels now join the wave, and the client builds the adapter while it waits for its helpers. That took 19.9 s, in one run each. The sweep's 11 s on one core are the floor, and about 5 s are there with a warm cache too.

@@ -33,8 +33,35 @@ Every start builds the folder from copies of the inputs and the last saved step.
 | adds 1 MiB to 200 MiB | 16 | 108 | 652 | 345 |
 | has 200 MiB at rest | 13 | 103 | 607 | 318 |
 
-The last row is the vaults, which read back every block that a step refers to.
+The last row was the vaults, which read back every block that a step referred to.
 Local runs pay in room too. An independent test appended 1 MiB in each of 300 steps: 48 s and 1,573 MB, against 11 s and 306 MB. Each byte lies in `written/`, in `files/`, in the packs and in two nodes' results. A file that each step rewrites is stored for every step.
+
+## Winning some of it back
+
+`md` and scripts keep no files. Their launchers look at the folder for 0.05 ms a step, on 2, 64 and 512 nodes alike, and add no fence and no task.
+
+| Who worked for unchanged files | Change | Its gain alone, in ms a step, one run each |
+|---|---|---|
+| Both vaults read every pack from the disk in every step. | They read them in turn, at about the 16 MiB/s of the daily check, and at once if a file's time has changed or it is gone. Rot that leaves no such sign is found within 90 minutes, where it was one step. The promise is a day. | 200 MiB at rest: 91 to 20 locally, 236 to 21 on a cluster |
+| The client read a whole dump after each addition, for its checksum. | It keeps the checksum's state while the file's change time is its own. | None in a step's time, but half of the client's |
+| All claims since the start were pickled one by one, up the tree. | They travel as the bytes that the launcher packed. | 1,000 old files: 41 to 29, with the first row and the next |
+| Each result waited for five trips through the tree of partitions. | A partition without changes waits for no other. If none has any, the result needs one trip. | None shows on one machine. |
+| The launcher asked for each name by its full path, and made three objects for it. | It asks within the folder, and makes one. | 16,000 old files: 255 to 106 |
+
+In ms a step, in turn and twice, on four CPUs of a busy machine. A third round met a far busier one, and is left out: the first two columns then took twice as long.
+
+| Rank 0 | 0.10.0 | With the fix | Now |
+|---|---|---|---|
+| has 1,000 old files, locally | 36, 35 | 45, 44 | 29, 28 |
+| adds 1 MiB to 200 MiB, locally | 16, 15 | 114, 98 | 52, 53 |
+| has 200 MiB at rest, locally | 14, 15 | 103, 91 | 26, 27 |
+| adds 1 MiB to 200 MiB, on a cluster | | 335, 287 | 51, 48 |
+
+A file of 16 MiB that each step rewrites is as slow as it was.
+
+What is left of a growing dump is the launcher's reading, at 0.08 ms for each MiB that the file has, and the new MiB's way to five files.
+No sign tells that a file's earlier bytes are as they were. Dirty pages may have been written out, `/proc` counts no writes through a mapping, and the C library's streams seek by calls of their own. Hashing each chunk once in place of twice would save a quarter, and was not built.
+The five copies stay too: two in the pieces, from which ranks start, and two with the results, from which a lost output folder is fetched again.
 
 ## Still open
 

@@ -25,3 +25,8 @@ A file that differs is reported and not replaced, since it may be its user's edi
 A job's takeover discards the hosts' copies if the fetch from them lacks something. What an earlier run lacks, or a file in `whole/`, must not count there, so those have an error of their own.
 
 `tests/client/test_whole_or_not.py` draws programs, interrupts at any fsync, silent nodes, removals and commands, and compares each folder that a command has passed with an inline run's.
+
+## The table of a long run
+
+With 100,000 lines of `md`, comparing values.csv with the results took 16 s, and a fetch or a resume of a finished run did so two or three times. A line is now read by msgspec, without its lists, which takes 5.6 s for all.
+A command also remembers the change times with which the two files agreed, so it compares them once. `verify` always reads them. A note of those times in the folder would spare that one pass too, but is a further format.
