@@ -15,7 +15,7 @@ A *malleable* gang has a rank for each core of a node. A rank that has ended the
 | Joining | shuts the core's gate, and sends `Offer` | wakes a parked rank there | gets the step with `is_joining` |
 
 - **The turn always [hosts](lending-cores.md),** and has the memory of every core's second row. So a core that it gives up can serve the analysis at once, whatever its ranks have saved.
-- **How many cores.** The fence before a turn adds up the analysis's grants, less what the ranks' waits give it. Every node leaves that same share, and no more than it has tasks for.
+- **How many cores.** The fence before a turn adds up the analysis's grants, less what the ranks' waits give it. Every node leaves that same share, and no more than it has tasks for. [Short tasks, and gangs that mostly wait,](pacing-a-gang.md#the-rules) get by without.
   A node with less analysis fills its share with other nodes' tasks, which gained 0.02 and 0.03 in two of the cases below. An analysis that is two steps behind gets a pause.
 - **A wish must last** for 0.5% of a step, and 20 ms, since the queue between two kinds of tasks often runs dry for a moment.
 - **A guest's core is recalled first.** If another core idles, the ranks take that instead, so the analysis's last tasks never wait for waits.

@@ -29,7 +29,7 @@ Each core has a *gate* in shared memory (`board/gate.h`). A worker of a gang's r
 - **In the core table** the turn holds a second row of each core, and guests do not count as running. Their suspended time, which the gates count, is taken out of their costs and ages, or the node would seem slow and the task hung.
 
 **When the next turn begins.** If the ranks waited for over 3% of the last turn, it begins once the analysis of the step *before* that is done. So each analysis gets one step's waits, and its rest gets all cores in the pause after them, where the next analysis fills its tail.
-A result then comes up to a step late. That is the price of filling waits that are spread over a step. With fewer waits the gang pauses as before, but no longer waits for the last long tasks.
+A gang that [mostly waits](pacing-a-gang.md#the-rules) makes no such pause. A result otherwise comes up to a step late. That is the price of filling waits that are spread over a step. With fewer waits the gang pauses as before, but no longer waits for the last long tasks.
 Without waits no new guest begins, and a gang that makes no pauses does not host: its guests stood still for whole steps, which made simulated steps of 0.2 s 10% slower.
 A gang hosts only under `auto`, alone on its node, and not while a result is overdue after a recovery.
 
@@ -53,7 +53,7 @@ A node whose waits could serve more tasks than it has asks other nodes for their
 The same work took about 8% more CPU time in the simulation and 15% in the analysis, probably from the switches and from sharing caches. So the useful share, which rose from 0.67 to 0.84 for the script, flatters the gain.
 Part of that was the rank's own cost of a loan, which now counts as waiting.
 
-The script's remaining waits come mostly with drops, when it has more of them than analysis. Nothing has been measured on separate machines, where the waits are longest.
+The script's remaining waits come mostly with drops, when it has more of them than analysis. [Another entry](pacing-a-gang.md) is about separate machines, where the waits are longest.
 
 Against 0.9.2, with all of this as it was merged, the run file made 716, 720 and 722 steps an hour in place of 606, 645 and 662, and its useful share rose from 0.78 to 0.87. The table shows why it still idles for 0.05 in `wait_task`.
 The renderer has tasks of 2 s, which hardly get on in waits of 0.04. The pause must then last until they end, and the next analysis has too little work to fill the other cores.
@@ -70,11 +70,11 @@ The second misses its goal of 1.1. Its ranks still wait for 0.49 of the time, an
 ## Open
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
-- An analysis with round trips through a node whose ranks never wait gets on only in the pauses, where long tasks of the next step go first. The files of a working folder add such trips. On two nodes of one core, a rank then lent in 4 of 21 steps, and in 19 with `keeps_files=False`.
+- An analysis with round trips through a node whose ranks never wait gets on only in the pauses, where long tasks of the next step go first. The files of a working folder add such trips. On two nodes of one core, a rank then lent in 4 of 21 steps. A gang that [mostly waits](pacing-a-gang.md#measured), as that one does, no longer pauses for them.
 - Ranks that share a core do not lend, and neither do programs that a rank has started with `execute`.
 
 ## What a user sees
 
-Under `auto`, on a node that no other run shares, a rank that waits lends its core to the bundled analysis of the step before, and has it back within about 0.25 ms. The rest of that analysis runs between two steps, so a result can be a step late.
+Under `auto`, on a node that no other run shares, a rank that waits lends its core to the bundled analysis of the step before, and has it back within about 0.25 ms. The rest of that analysis runs between two steps, so a result can be a step late. If the ranks lend over 0.4 of their time, only the lag limit stops them.
 Lending stops once a task has had threads or child processes, and the node's log says so. Time in `sched_yield`, where MPI waits, does not count as useful.
 If the ranks leave a core on each node, steps of under 2 s follow each other without a pause while the analysis keeps up.

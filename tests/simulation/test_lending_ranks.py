@@ -100,3 +100,10 @@ def test_they_hold_for_users_tasks_too(monkeypatch, seed):
     else:
         monkeypatch.setattr(scenario, "Program", functools.partial(Program, is_bundled=False))
         assert play(seed)[1] == []
+
+
+@pytest.mark.parametrize("like", [play, heal])
+@pytest.mark.parametrize("seed", range(3))
+def test_they_hold_where_the_ranks_mostly_wait(like, seed):
+    kind = {"ranks_max": 999, "malleable": True} if seed % 3 else {}
+    assert scenario.gangs(seed, like=like, waits=0.6, **kind)[1] == []

@@ -1,4 +1,4 @@
-"""Divides a node's cores between a gang's turns and its analysis. See journal/lending-cores.md."""
+"""Divides a node's cores between a gang's turns and its analysis. See journal/pacing-a-gang.md."""
 
 from collections.abc import Callable
 
@@ -41,7 +41,7 @@ class Division:
         self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
         self._mostly_waits = False  # The whole gang does, and lends its cores meanwhile.
         self._are_waits_short = False
-        self._tail = -1, 0
+        self._tail = -1, 0  # As of the last `note_tail`.
         self._following: Following | None = None  # While cores may come and go.
 
     @property
