@@ -253,6 +253,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
 - [A resume emptied a rank's open zip archive, or its flushed gzip file](unclosed-archives-lose-saved-steps.md)
 - [A dict's view, a table's column and a file's place changed at a resume](views-and-read-ahead-changed-at-a-resume.md)
+- [One-sided calls crashed ranks on several hosts](windows-crashed-without-receipts.md)
 
 ## LAMMPS scripts
 
