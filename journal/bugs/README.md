@@ -432,6 +432,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Stochastic rescaling of all atoms was too cold](csvr-too-cold.md)
 - [The default cutoff left out unlike pairs](default-cutoff-ignores-pair-sigmas.md)
 - [A thin box or a short cutoff shortened the neighbour distance](default-distances-follow-the-box.md)
+- [Domains chose different depths, and the run failed](domains-chose-different-depths.md)
 - [The domains decided digits under a short timestep](domains-decide-digits-at-short-timesteps.md)
 - [An EAM table with a spare value was shifted, and valid files were refused](eam-tables-are-shifted.md)
 - [An escaped atom stopped REBO](escaped-atom-stops-rebo.md)

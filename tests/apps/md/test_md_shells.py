@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from lockstep.apps.md.timestep import legs, tile, tuning
+from lockstep.apps.md.timestep import domain, legs, tile, tuning
 from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.stalls import Stalls
@@ -96,14 +96,13 @@ def chosen(times_of, rounds=1, span_max=8, verdicts=300, rows=1 << 25):
     boxes = np.vstack([np.hstack([corners, corners + 0.25]), np.zeros(6)]).copy()
     given = boxes, Survey(537_600, np.empty((3, 0))), 0
     layouts = [Layout(*given, space_of([86.0] * 3), 2.8, False, depth) for depth in range(16)]
-    depths.note(0, np.zeros(tile.CLOCKS, np.int64), rounds, span_max)
     for verdict in range(verdicts):
         times = np.multiply(times_of(found[-1], verdict), 100)
         least = [100, times.sum(), *times]
         others = [100, times.sum(), 0.1 * times[0], times[1], 0.9 * times[0] + times[2]]
-        found.append(
-            depths.choose([*[others] * 63, least, [100, times.sum(), 0, 0, 0]], layouts[found[-1]])
-        )
+        spent = [*[others] * 63, least, [100, times.sum(), 0, 0, 0]]
+        reports = [[rows, rounds, span_max, *each] for each in spent]
+        found.append(depths.choose(reports, layouts[found[-1]]))
     return found
 
 
@@ -143,7 +142,8 @@ def test_no_shell_is_chosen_that_the_arrays_may_not_hold():
     assert not any(chosen(on_a_network(100), verdicts=3, rows=1 << 20))
 
 
-def test_waits_for_messages_lead_a_run_to_a_shell(tmp_path, monkeypatch):
+@pytest.mark.parametrize("rows", [1 << 22, 1 << 16])
+def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(tmp_path, monkeypatch, rows):
     note = Depths.note
 
     def slowly(self, timesteps, clocks, *rest):
@@ -161,6 +161,7 @@ def test_waits_for_messages_lead_a_run_to_a_shell(tmp_path, monkeypatch):
     seen = set()
     monkeypatch.setattr(Depths, "note", slowly)
     monkeypatch.setattr(legs.Legs, "run", noting)
-    run(tmp_path, (4, 2), **a_bar_of("eam") | {"steps": 3, "timesteps_per_step": 60})
-    assert (tmp_path / "depth 1").exists()
+    monkeypatch.setattr(domain, "_rows_for", lambda *given: rows if given[-1] == 1 else 1 << 22)
+    run(tmp_path, (3, 2), **a_bar_of("eam") | {"steps": 3, "timesteps_per_step": 60})
+    assert (tmp_path / "depth 1").exists() == (rows == 1 << 22)
     assert np.loadtxt(tmp_path / "notes").any()

@@ -35,30 +35,24 @@ class Spent(NamedTuple):
 
 
 class Depths:
-    """Every worker times its legs. The first of each domain chooses, and all those alike."""
+    """Every worker times its legs. The first of each domain chooses, only by what all report."""
 
     def __init__(self, rows: int) -> None:
-        self._rows, self._own, self._rounds, self._span_max = (
-            rows,
-            np.zeros(len(Spent._fields)),
-            1,
-            1,
-        )
+        self._limits, self._own = (rows, 1, 1), np.zeros(len(Spent._fields))
         self._spent: Reals | float = 0.0
-        self._verdicts, self._left, self._left_ns, self._error = 0, -1, 0.0, 1.0
+        self._rounds, self._verdicts, self._left, self._left_ns, self._error = 1, 0, -1, 0.0, 1.0
 
     def note(self, timesteps: int, clocks: Longs, rounds: int, span_max: int) -> None:
         """Of legs with so many rounds in a timestep, and at most so many of those in a span."""
+        renewing = 2 * clocks[tile.LISTING]  # Sorting takes as long, but its clock has waits too.
         terms = clocks[tile.TERMS] + clocks[tile.HELPING]
-        holding = (
-            clocks[tile.ADDING : tile.WAITING].sum() + 2 * clocks[tile.LISTING]
-        )  # And sorting.
+        holding = clocks[tile.ADDING : tile.WAITING].sum() + renewing
         self._own += timesteps, clocks[: tile.CROSSING].sum(), terms, holding, clocks[tile.CROSSING]
-        self._rounds, self._span_max = rounds, span_max
+        self._limits = self._limits[0], rounds, span_max
 
     def report(self, crew: Crew) -> list[float]:
-        """What the mean worker has `Spent` since the last one."""
-        found: list[float] = (crew.reduce(self._own, np.add) / crew.size).tolist()
+        """The domain's limits, and what its mean worker has `Spent` since the last one."""
+        found = [*self._limits, *(crew.reduce(self._own, np.add) / crew.size).tolist()]
         self.forget()
         return found
 
@@ -67,13 +61,15 @@ class Depths:
 
     def choose(self, reports: Sequence[Sequence[float]], layout: Layout) -> int:
         """From those of all domains. The one that waits least waits only for the network."""
-        here, rows = layout.depth, self._spent + np.array(reports)
+        limits, recent = np.hsplit(np.array(reports), [len(self._limits)])
+        room, rounds, span_max = map(int, limits.min(axis=0))
+        here, rows = layout.depth, self._spent + recent
         self._spent, self._verdicts = rows, self._verdicts + 1
         is_known = rows[:, 0].min() >= _TIMESTEPS_MIN
         if not is_known and self._verdicts < _VERDICTS_MAX:
             return here
-        self._spent, self._verdicts, rounds = 0.0, 0, self._rounds
-        rungs = sorted({0, *range(rounds - 1, rounds * self._span_max, rounds)})
+        self._spent, self._verdicts, self._rounds = 0.0, 0, rounds
+        rungs = sorted({0, *range(rounds - 1, rounds * span_max, rounds)})
         if not is_known or here not in rungs:
             self._left, self._left_ns = -1, 0.0
             return 0
@@ -85,7 +81,7 @@ class Depths:
         at, times = rungs.index(here), {here: spent.all_ns}
         for depth in rungs[max(at - 1, 0) : at + 2]:
             error, held = self._error if depth == self._left else 1.0, _growth(layout, depth)
-            fits = _ROWS_PER_ATOM * held * layout.survey.atoms < self._rows * len(reports)
+            fits = _ROWS_PER_ATOM * held * layout.survey.atoms < room * len(reports)
             if depth < here:
                 times[depth] = self._expected_ns(spent, layout, depth) * min(error, 1.0)
             elif depth > here and fits:
