@@ -28,6 +28,23 @@ These are single runs on a busy machine. The tracing's gain is that of [sparing 
 
 A stored frame has the same bytes, but its result has another hash than 0.10.0 gave it.
 
+## Measured
+
+These ran in turn on a quiet machine, as 2 × 16 cores, with the old `apps/analysis` and the new in otherwise the same code. All gave the same bytes. The main job had `--phase-steps 2 --timesteps 200`.
+
+| Seconds | Before | Now |
+|---|---|---|
+| The main job, after its first step | 45.0, 42.2, 39.6 | 26.9, 26.7, 24.0 |
+| Its analysis, for each core | 22.5, 21.1, 19.2 | 9.1, 8.9, 7.9 |
+| Its median result, from simulated to visible | 7.7, 7.8, 7.5 | 5.8, 4.9, 4.3 |
+| The study `frames` | 21.5, 20.8, 19.7 | 16.2, 14.9, 15.4 |
+| Its median result | 7.5, 7.0, 6.4 | 3.2, 2.7, 2.8 |
+| `bursts`, with steps of 0.7 s | 5.3, 4.9, 4.7 | 4.8, 4.8, 4.9 |
+| `front` at 1080p, with steps of 0.6 s | 3.9, 3.7, 4.0 | 3.7, 3.6, 3.9 |
+
+The last two are within the noise. Their analysis has a tenth of the time or less.
+On 64 machines a result took 3.4 s in place of 16, in one run each, on different machines and with other changes too.
+
 ## Wrong guesses
 
 **The busiest node was partly an error of the table.** It summed the log of costs, which counts a shipped task for its partition's owner. On 7 × 2 cores with a round trip of 4 ms, the busiest node *owned* 1.9 to 2.5 times the mean, and *ran* 1.05 to 1.3 times, once its tasks were short.
