@@ -93,9 +93,18 @@ Then 40 users ran four kinds of job on 64 machines, once, under the same rule. T
 
 The goal of 1.5 is missed. In the simulation, 12 such jobs on 19 nodes took 73 to 164 s before, and take 24 to 81 s now. There the slowest of a kind, at up to 1.75 times the fastest, is a late one that shares a node until another gang has left it.
 
+With the present rule, those jobs ran once on each size, several at a time, on other machines. The same size varied by up to 2.7 times, so this shows only that the defaults avoid the bad sizes.
+
+| Seconds | By default, and its nodes | On so many nodes |
+|---|---|---|
+| EAM | 14.9 and 19.4, on 1 | 1: 18.6, 2: 109 |
+| A script of 12 ranks | 21.1 and 27.8, on 1 | 2: 99.5 |
+| Lennard-Jones | 13.8 and 15.4, on 4 | 2: 15.9, 4: 37.2, 8: 17.9, 16: 19.3, 32: 26.4 |
+| SNAP | 28.0 on 3, and 42.4 on 2.4 in the mean | 1: 35.8, 2: 32.0, 4: 24.3, 8: 47.7 |
+
 ## What stands in the way
 
-- **A wrong first size lasts five steps.** That holds for a user's gang without estimates, and for a network whose bandwidth is the limit, since only the round trip is measured beforehand.
+- **A wrong first size lasts five steps.** That holds for a user's gang without estimates, and for a network whose bandwidth is the limit, since only the round trip is measured beforehand. A script's estimate also ignores its cutoffs, fixes and long-range solver.
 - **Fewer nodes are predicted to have the same work,** though they have fewer halos. So a short run that begins on too many leaves them only if its waits are long.
 - **Machines differ.** Equal gangs on as many machines waited for 190 to 560 core-seconds. Equal scripts on one node each took 84 to 136 core-seconds. One run waited for 0.7 of its time on a single node, which reported no loss of speed. Nothing tries another node for that.
 - **A gang and its analysis have the same nodes.** Where exchanges and frames are both dear, a small gang with further nodes for shipped tasks would beat every size.
