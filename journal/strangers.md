@@ -43,5 +43,16 @@ Steps of 0.45 s on 4 × 4 cores of a shared machine, as shares of the ideal, fro
 | Yielding together | 0.72 | 0.74 |
 | Also without stalls in the costs | 0.80 | 0.78 |
 
+On 4 × 8 cores, old and new ran in turn three times, with Tersoff. The host itself often took the CPUs away.
+
+| Seconds a step | Beside the stranger | Without it |
+|---|---|---|
+| Before | 2.88, 5.29, 4.04 | 0.71, 0.96, 2.43 |
+| Now, with all other changes of that time | 0.85, 0.76, 0.69 | 0.56, 1.04, 0.60 |
+
+Against the quickest run without it, that is 0.18 of the ideal (worst 0.14) before, and 0.78 (0.70) now.
+
+**The price.** Where long waits have other causes, a stranger can get up to a third of a core. In the model on a crowded host, one weak stranger that was not pinned left 0.80 in place of 0.88, in one run. With more strangers than cores, every rule did badly.
+
 With short timesteps, the whole gang stands still while the strangers run. So 0.83 of the ideal is the most that a fifth of one node in four allows, without leaving it.
 It is a rule of `sched_yield`, so it holds for MPI's ranks too, which were not timed. Nor was a kernel with another tick, or one before Linux 6.6.
