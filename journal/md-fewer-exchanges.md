@@ -88,3 +88,5 @@ Each worker times its legs: terms, the work that grows with the held atoms, and 
 
 The second was fitted to this race. Other networks will differ, so a run compares the model with the depth that it has just left, and remembers the error. That fades by 0.3% a verdict, so a depth that lost by much is tried again later than one that lost by little.
 Two limits keep one stall from fixing a wrong choice: a shallower depth is never thought worse than the model says, nor a deeper one better.
+
+A shell is an option, so it must never be what fills an array. It is allowed only while there is room for all the pairs that it could come to have: see [the bug](bugs/a-shell-overflowed-its-lists.md).

@@ -421,6 +421,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Molecular dynamics
 
+- [A shell overflowed its lists, and the gang died again and again](a-shell-overflowed-its-lists.md)
 - [A long stretch makes the pressure tensor NaN](a-long-stretch-spoiled-the-virial.md)
 - [ACE's plain embedding had another formula near a density of zero](ace-near-zero-density.md)
 - [An ACE potential with a sharp inner cutoff was refused](ace-with-a-sharp-inner-cutoff.md)

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from lockstep.apps.md.timestep import domain, legs, tile, tuning
+from lockstep.apps.md.timestep import domain, legs, roll, tile, tuning
 from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.stalls import Stalls
@@ -33,6 +33,8 @@ def test_no_byte_depends_on_the_depth(tmp_path, monkeypatch, kind):
         return outcome
 
     monkeypatch.setattr(legs.Legs, "run", noting)
+    monkeypatch.setattr(roll, "_COSTS_S_MIN", 1e6)  # A muster would cut a depth's turn short.
+    monkeypatch.setattr(tuning.Record, "best_skin", lambda _, skin, *rest: skin)
     with_depths(monkeypatch, 3, 1, 5, 0)
     assert bytes_of(run(tmp_path, (5, 2), **a_bar_of(kind))) == expected
     depths, timesteps = np.loadtxt(tmp_path / "taken").T
@@ -101,7 +103,7 @@ def chosen(times_of, rounds=1, span_max=8, verdicts=300, rows=1 << 25):
         least = [100, times.sum(), *times]
         others = [100, times.sum(), 0.1 * times[0], times[1], 0.9 * times[0] + times[2]]
         spent = [*[others] * 63, least, [100, times.sum(), 0, 0, 0]]
-        reports = [[rows, rounds, span_max, *each] for each in spent]
+        reports = [[rows, rounds, span_max, 50_000, *each] for each in spent]
         found.append(depths.choose(reports, layouts[found[-1]]))
     return found
 
@@ -142,8 +144,10 @@ def test_no_shell_is_chosen_that_the_arrays_may_not_hold():
     assert not any(chosen(on_a_network(100), verdicts=3, rows=1 << 20))
 
 
-@pytest.mark.parametrize("rows", [1 << 22, 1 << 16])
-def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(tmp_path, monkeypatch, rows):
+@pytest.mark.parametrize(("rows", "cutoff"), [(1 << 22, 0), (1 << 15, 0), (1 << 18, 6.0)])
+def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(
+    tmp_path, monkeypatch, rows, cutoff
+):
     note = Depths.note
 
     def slowly(self, timesteps, clocks, *rest):
@@ -162,6 +166,7 @@ def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(tmp_path,
     monkeypatch.setattr(Depths, "note", slowly)
     monkeypatch.setattr(legs.Legs, "run", noting)
     monkeypatch.setattr(domain, "_rows_for", lambda *given: rows if given[-1] == 1 else 1 << 22)
-    run(tmp_path, (3, 2), **a_bar_of("eam") | {"steps": 3, "timesteps_per_step": 60})
+    keys = a_bar_of("lj") | {"cutoff": cutoff} if cutoff else a_bar_of("eam")
+    run(tmp_path, (3, 2), **keys | {"steps": 3, "timesteps_per_step": 60})
     assert (tmp_path / "depth 1").exists() == (rows == 1 << 22)
     assert np.loadtxt(tmp_path / "notes").any()

@@ -20,7 +20,7 @@ _DEEPER = 0.95  # Of a timestep's length: what a deeper shell must promise.
 _FADING = 0.997  # For each verdict. Trying a loser again then costs about as much.
 _CATCHING_UP = 3  # So many times the bytes, if they have the atoms' motion too.
 _BYTES_IN_HOLDING, _BYTES_IN_CROSSING = 0.2, 0.1  # Their shares of those times, without a shell.
-_ROWS_PER_ATOM = 64  # That a domain's arrays must have, however uneven the atoms are.
+_TAKEN_IN, _ROWS_PER_ATOM, _SLACK = 32, 8, 2  # A shell may have all the atoms of so many domains.
 
 
 class Spent(NamedTuple):
@@ -50,9 +50,9 @@ class Depths:
         self._own += timesteps, clocks[: tile.CROSSING].sum(), terms, holding, clocks[tile.CROSSING]
         self._limits = self._limits[0], rounds, span_max
 
-    def report(self, crew: Crew) -> list[float]:
-        """The domain's limits, and what its mean worker has `Spent` since the last one."""
-        found = [*self._limits, *(crew.reduce(self._own, np.add) / crew.size).tolist()]
+    def report(self, crew: Crew, entries: int) -> list[float]:
+        """The domain's limits and entries, and what its mean worker has `Spent` since the last."""
+        found = [*self._limits, entries, *(crew.reduce(self._own, np.add) / crew.size).tolist()]
         self.forget()
         return found
 
@@ -61,16 +61,18 @@ class Depths:
 
     def choose(self, reports: Sequence[Sequence[float]], layout: Layout) -> int:
         """From those of all domains. The one that waits least waits only for the network."""
-        limits, recent = np.hsplit(np.array(reports), [len(self._limits)])
+        limits, entries, recent = np.hsplit(np.array(reports), np.add(len(self._limits), [0, 1]))
         room, rounds, span_max = map(int, limits.min(axis=0))
+        needs = np.maximum(entries[:, 0], _ROWS_PER_ATOM * layout.survey.atoms // len(reports))
+        fits = _SLACK * np.sort(needs)[-_TAKEN_IN:].sum() < room
         here, rows = layout.depth, self._spent + recent
         self._spent, self._verdicts = rows, self._verdicts + 1
         is_known = rows[:, 0].min() >= _TIMESTEPS_MIN
-        if not is_known and self._verdicts < _VERDICTS_MAX:
+        if fits and not is_known and self._verdicts < _VERDICTS_MAX:
             return here
         self._spent, self._verdicts, self._rounds = 0.0, 0, rounds
         rungs = sorted({0, *range(rounds - 1, rounds * span_max, rounds)})
-        if not is_known or here not in rungs:
+        if not (fits and is_known and here in rungs):
             self._left, self._left_ns = -1, 0.0
             return 0
         working = (Spent(*row / row[0]) for row in rows[has_room(layout.boxes)])
@@ -80,11 +82,10 @@ class Depths:
         self._error, self._left_ns = self._error * _FADING, 0.0
         at, times = rungs.index(here), {here: spent.all_ns}
         for depth in rungs[max(at - 1, 0) : at + 2]:
-            error, held = self._error if depth == self._left else 1.0, _growth(layout, depth)
-            fits = _ROWS_PER_ATOM * held * layout.survey.atoms < room * len(reports)
+            error = self._error if depth == self._left else 1.0
             if depth < here:
                 times[depth] = self._expected_ns(spent, layout, depth) * min(error, 1.0)
-            elif depth > here and fits:
+            elif depth > here:
                 times[depth] = self._expected_ns(spent, layout, depth) * max(error, 1.0) / _DEEPER
         if (best := min(times, key=times.__getitem__)) != here:
             self._left, self._left_ns = here, spent.all_ns

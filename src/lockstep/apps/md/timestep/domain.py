@@ -30,7 +30,7 @@ from lockstep.apps.md.timestep import (
     tile,
     ulimits,
 )
-from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
+from lockstep.apps.md.timestep.chunks import BLOCK, LISTED, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import LINE, Crew
 from lockstep.apps.md.timestep.depths import Depths
 from lockstep.apps.md.timestep.division import Layout
@@ -146,6 +146,14 @@ class Domain:
         """Those that this worker moves."""
         base, end, first, side = self.tile.rows.tolist()
         return np.asarray(self._sides[side, first : first + end - base])
+
+    def report_for_depth(self) -> list[float]:
+        """The lists of all seats count, since the crew may just have changed."""
+        lists, entries = self.tile.lists, 0
+        for queue, both in zip(lists.queues, lists.chunks, strict=True):
+            for count, bounds in zip(queue[LISTED:].tolist(), both, strict=False):
+                entries += count and int(bounds[count - 1, 1] - bounds[0, 0])
+        return self.depths.report(self._crew, entries)
 
     @property
     def is_first_of_all(self) -> bool:

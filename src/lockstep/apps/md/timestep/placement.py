@@ -109,7 +109,7 @@ class Placement:
         self._began, post.waited_s = time.perf_counter(), 0.0
         self._renewing_s = self._renewals = self._cutting_s = self._saving_s = 0.0
         times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
-        spent = self.domain.depths.report(self.crew)
+        spent = self.domain.report_for_depth()
         verdict = None if post.seat else self._judge(seats, times, spent)
         seated, self._skin, self._cost_s, self._is_due, self._depth = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
