@@ -95,10 +95,11 @@ So all domains lose the share that the worst one does, and the model needs no fi
 |---|---|
 | The leader takes the node out of the gang | Not built. It takes two or three steps and a launch, and which machines stall changes within 20 s. It would serve scripts too. |
 | Give such a domain fewer atoms | A stall is as long with fewer atoms. |
-| **An empty box, with votes and sums going around it** | Chosen. It costs one cut. The domain still saves its cells, lends its cores and times its stalls, so it can come back. |
+| **An empty box, with votes going around it** | Chosen. It costs one cut. The domain still saves its cells, lends its cores and times its stalls, so it can come back. |
 
 A worker counts each turn of a wait that takes over 1 ms, and what a timestep takes beyond the usual. Long timesteps average stalls out, so they bench nobody, and the cuts treat the machine as slow.
-A benched domain hands its vote to one other, and gets the outcome from it. In the tree it would have held up every ballot, and every timestep of a run with a global thermostat.
+A benched domain hands its vote to one other, and gets the outcome from it. In the tree it would have held up every ballot.
+**Sums went that way at first, which was wrong:** [each timestep of a global thermostat then had one more hop](bugs/a-benched-domain-slowed-thermostats.md).
 
 On a third set of machines, one run with benching took **67 s, and one without 77**. Four to nine were benched.
 Policies were also scored on the stalls of four earlier runs, by the model above: a step took 9.5 s without benching, 7.6 s if a change had to repay two cuts, and 7.5 s for one. A longer memory, or a norm of all shares in place of the worst, changed less than a hundredth.

@@ -209,7 +209,7 @@ def _write(
         durable.sync(draft)
         ready(origin.step)
         for path in saved_in(folder):
-            if int(path.name.removeprefix("step-")) >= origin.step:
+            if files.step_of(path) >= origin.step:
                 path.rename(folder / f"{_fate(path)}-{path.name}-{secrets.token_hex(4)}")
         draft.rename(target)
     finally:

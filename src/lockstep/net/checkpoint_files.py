@@ -63,6 +63,10 @@ def step_name(step: int) -> str:
     return f"step-{step:06d}"
 
 
+def step_of(path: Path) -> int:
+    return int(path.name.removeprefix("step-"))
+
+
 def saved_in(folder: Path) -> list[Path]:
     """Its checkpoints, newest first."""
     names = filter(None, (STEP.fullmatch(each.name) for each in folder.glob("step-*")))

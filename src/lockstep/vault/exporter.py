@@ -83,6 +83,7 @@ class _Export:
         self._target = folder / files.step_name(wanted.step)
         self._draft = folder / f"{files.DRAFT}{wanted.step:015d}-{wanted.chain.hex()}"
         self._ahead: list[Path] = []  # The checkpoints of later steps, when this one appeared.
+        self._unreached: set[Path] = set()  # Those that the run had not come to when it began.
         made = {Kind.PIECE: wanted.generation, Kind.CARRY: record.era(wanted.step) or 0}
         self._keys = {
             files.part_name(kind, partition): Key(run.id, wanted.step, kind, partition, made[kind])
@@ -91,6 +92,9 @@ class _Export:
 
     def write(self) -> Path | None:
         """Returns the checkpoint, if it is for this node to say so."""
+        if self._node in self._record.keepers:
+            saved, record = files.saved_in(self._target.parent), self._run.latest or self._record
+            self._unreached = {e for e in saved if files.step_of(e) > record.published}
         held = {name for name, key in self._keys.items() if self._run.holds(key)}
         layout = self._record.plan.layout(self._wanted.step)
         self._copy(name for name in held if layout.owner(self._keys[name].partition) == self._node)
@@ -187,7 +191,9 @@ class _Export:
         durable.sync(folder.parent)
         saved = files.saved_in(folder)
         older = saved[saved.index(target) + 2 :] if target in saved else []
-        self._ahead = saved[: saved.index(target)] if target in saved else []
+        later = saved[: saved.index(target)] if target in saved else []
+        # A user may have written one meanwhile.
+        self._ahead = [e for e in later if e in self._unreached or (e / files.AUTOMATIC).exists()]
         record = self._run.latest or self._record
         files.note_doubts(folder, record)
         for path in files.outdated(folder, older, record):

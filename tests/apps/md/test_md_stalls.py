@@ -98,6 +98,8 @@ def test_benching_changes_no_byte(tmp_path, monkeypatch, kind):
         stalls = number == self.roll._step // 2 % 4
         if not len(self.domain.all_atoms()):
             (tmp_path / f"benched {number}").touch()
+        if self._post._benched:
+            (tmp_path / "detour").touch()
         return found._replace(all_s=100.0, for_crew_s=90.0, for_post_s=0, absent_s=60.0 * stalls)
 
     first, *later = (each | {"steps": 1} for each in STAGES)
@@ -106,3 +108,5 @@ def test_benching_changes_no_byte(tmp_path, monkeypatch, kind):
     monkeypatch.setattr(Placement, "_times", times)
     assert bytes_of(run(tmp_path, (7, 2), **keys)) == alone
     assert {"benched 0", "benched 1"} <= {each.name for each in tmp_path.iterdir()}
+    if kind != "stages":  # With sums, a detour would add a hop to every timestep.
+        assert (tmp_path / "detour").exists() == (kind != "npt")

@@ -84,7 +84,8 @@ class Placement:
         self._survey, self._survey_age = Survey(0, np.empty((3, 0))), _SURVEY_RENEWALS
         self._needs_survey = True
         self._record, self._paces = Record(np.zeros(len(self.crews))), Paces(len(self.crews))
-        self._stalls = Stalls(len(self.crews))
+        self._stalls, self.has_sums = Stalls(len(self.crews)), False
+        """Whether each timestep waits for all domains. Votes then gain nothing by a detour."""
         self.times, self._listed_skin, self._renewal_s = Times(), 0.0, 0.0
         self.waited_s = 0.0
         """Since this rank has last begun or joined a step."""
@@ -155,6 +156,7 @@ class Placement:
         cost_s, self._cost_s, began = self._cost_s, None, time.perf_counter()
         is_new, self._has_new_crews = self._has_new_crews, False
         self._needs_survey = self._survey_age >= _SURVEY_RENEWALS
+        self._post.go_around(frozenset() if self.has_sums else self._stalls.benched)
         if cost_s is not None:
             self._boxes = self._cut(cost_s)
             self._cutting_s += (time.perf_counter() - began) * (not is_new)
@@ -267,8 +269,7 @@ class Placement:
         stalls.note(crews, cores)
         crews, cores = [crews[each] for each in working], [cores[each] for each in working]
         self._record = record = self._record.after(crews, cores)
-        if has_new_bench := stalls.choose([each.bit_count() for each in seated], record.cut_s):
-            post.go_around(stalls.benched)
+        has_new_bench = stalls.choose([each.bit_count() for each in seated], record.cut_s)
         skin = self._skin
         if skin == self._listed_skin:
             skin = tuning.within_limits(

@@ -43,19 +43,20 @@ class Post:
         """For each domain, a bit for each seat whose rank works in this step."""
         self.waited_s = 0.0
         self._stages = [] if self.seat else tree.stages(self.here, len(crews))
-        self._tree_links: dict[int, Any] = {}
+        kin = {each for stage in self._stages for each in (*stage.sources, *stage.targets)}
+        self._tree_links, self._benched = self._connect(kin - {self.here}), frozenset[int]()
         self.votes = tree.relay_for(len(crews), 1, adds=False)
+        tree.route(self.votes, self._stages, self._tree_links)
         self._relays: dict[int, tree.Relay] = {}
-        self.go_around(())
         self.links = self._connect(self._likely_partners())
 
-    def go_around(self, benched: Collection[int]) -> None:
-        """With votes and sums. All first workers call this together."""
-        self._plan = [] if self.seat else tree.stages_around(benched, self.here, len(self._crews))
-        kin = {each for stage in self._plan for each in (*stage.sources, *stage.targets)}
-        self._tree_links |= self._connect(kin - {self.here, *self._tree_links})
-        for relay in (self.votes, *self._relays.values()):
-            tree.route(relay, self._plan, self._tree_links)
+    def go_around(self, benched: frozenset[int]) -> None:
+        """With the votes. All first workers call this together."""
+        if not self.seat and benched != self._benched:
+            self._benched, plan = benched, tree.stages_around(benched, self.here, len(self._crews))
+            kin = {each for stage in plan for each in (*stage.sources, *stage.targets)}
+            self._tree_links |= self._connect(kin - {self.here, *self._tree_links})
+            tree.route(self.votes, plan, self._tree_links)
 
     def open_lanes(self, sizes: Mapping[int, int], grain: int) -> Lanes:
         """For messages of those sizes, in parts of about `grain`. Short ones go by other seats."""
@@ -102,7 +103,7 @@ class Post:
     def adder(self, size: int) -> tree.Relay:
         if (relay := self._relays.get(size)) is None:
             relay = self._relays[size] = tree.relay_for(len(self._crews), size, adds=True)
-            tree.route(relay, self._plan, self._tree_links)
+            tree.route(relay, self._stages, self._tree_links)
         return relay
 
     def renew_keys(self) -> None:

@@ -22,7 +22,7 @@ SESSION, READ, WRITE, ERROR, ADDRESSES = range(5)
 
 GROUPS_MAX = 10
 
-_STAGE, _FUNCTION, _IS_WHOLE, _MOVED = range(ADDRESSES, ADDRESSES + 4)
+_STAGE, _FUNCTION, _MOVED = range(ADDRESSES, ADDRESSES + 3)
 _NEXT, _FIRST, _ADDS = range(3)
 
 
@@ -30,8 +30,6 @@ class Stage(NamedTuple):
     sources: list[int]
     """A member of each group, in order. For its own group, that is the domain itself."""
     targets: list[int]
-    is_whole: bool = False
-    """Whether the source has the total of all."""
 
 
 def stages(here: int, domains: int) -> list[Stage]:
@@ -51,11 +49,11 @@ def stages(here: int, domains: int) -> list[Stage]:
 
 
 def stages_around(benched: Collection[int], here: int, domains: int) -> list[Stage]:
-    """No value passes through those. Each gives its own to one other domain, and gets the total."""
+    """For a maximum. Each of those gives its value to one other domain, and gets the outcome."""
     others = [each for each in range(domains) if each not in benched]
     patrons = dict(zip(sorted(benched), others, strict=False))
     if here in patrons:
-        return [Stage([patrons[here]], [patrons[here]], is_whole=True)]
+        return [Stage([patrons[here]], [patrons[here]])]
     wards = [each for each, patron in patrons.items() if patron == here]
     among = [
         Stage([others[at] for at in each.sources], [others[at] for at in each.targets])
@@ -93,7 +91,7 @@ def relay_for(domains: int, size: int, adds: bool) -> Relay:
 
 def route(relay: Relay, plan: list[Stage], links: Mapping[int, Any]) -> None:
     rows = [
-        [*links[other].addresses, number, function, stage.is_whole, 0]
+        [*links[other].addresses, number, function, 0]
         for number, stage in enumerate(plan)
         for function, others in ((WRITE, stage.targets), (READ, stage.sources))
         for other in others
@@ -133,8 +131,7 @@ def advance(relay: Relay) -> int:
         for at in range(first, end):
             for column in range(values.shape[1] * (transfers[at, _FUNCTION] == READ)):
                 ours, theirs = values[-1, column], values[at, column]
-                both = ours + theirs if relay.state[_ADDS] else max(ours, theirs)
-                values[-1, column] = theirs if transfers[at, _IS_WHOLE] else both
+                values[-1, column] = ours + theirs if relay.state[_ADDS] else max(ours, theirs)
         relay.state[_NEXT] = end
     return 0
 

@@ -168,6 +168,7 @@ class Worker:
         self.integrator.resume(*saved)
         force_max = staging.force_max
         self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
+        self._placement.has_sums = self._needs_sums
         self._legs = self._blow_up = None
         self._has_legs, self._careful_until, self.is_midway = True, 0, False
         self._is_loose, self.is_done = is_loose, self.integrator.is_done()
