@@ -44,6 +44,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [LAMMPS as a gang](lammps-as-a-gang.md)
 - [Ranks that outlast moves and faults](lasting-ranks.md)
 - [Lending a rank's core](lending-cores.md)
+- [When a gang gives up cores, and when it pauses](pacing-a-gang.md)
+- [On how many nodes a gang runs](sizing-gangs.md)
 - [A gang's working folder is part of the step](the-folder-is-part-of-the-step.md)
 - [A gang's working folder on a cluster](working-folders-on-a-cluster.md)
 
@@ -59,6 +61,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Our kernels inside LAMMPS's ranks](kernels-in-lammps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
 - [Scripts that call a library](libraries-in-scripts.md)
+- [Why a script was slow on many machines](scripts-over-tcp.md)
 - [Running a LAMMPS script across nodes](spreading-scripts.md)
 - [Starting a large script](starting-large-scripts.md)
 
@@ -126,6 +129,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Where results and kept snapshots stay](lasting-copies.md)
 - [Links that outlive their connections](lasting-links.md)
 - [Links on the cores that are free](links-on-idle-cores.md)
+- [What `md` loses on uneven systems and uneven cores](md-balance.md)
+- [The critical path of a timestep on 64 machines](md-critical-path.md)
+- [Smaller and fewer exchanges between domains](md-fewer-exchanges.md)
 - [How a node keeps copies](node-disk.md)
 - [One measure of a node's health](node-health.md)
 - [After a power cut, a run still waits for a machine that stays off](power-cuts.md)
@@ -133,7 +139,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [One loop restores copies](restoring-copies.md)
 - [A result is sealed on every disk of its step](sealing-results.md)
 - [A node with a slow link](slow-links.md)
+- [Spreading the frames](spreading-the-frames.md)
 - [A copy's states](states-of-a-copy.md)
+- [Ranks yield to strangers together](strangers.md)
 - [Only a witness proves that something never happened](witnesses.md)
 
 ## Sharing a cluster

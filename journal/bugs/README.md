@@ -576,7 +576,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
+- [A benched domain slowed every timestep of a global thermostat](a-benched-domain-slowed-thermostats.md)
+- [A long task of a gang's analysis stood still for several turns](a-long-task-stood-still-for-several-turns.md)
 - [A lost step waited behind its own analysis](a-lost-step-waited-behind-its-own-analysis.md)
+- [A slow automatic checkpoint superseded a user's later one](a-slow-checkpoint-superseded-a-users.md)
 - [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [Appending to a name that had been moved lost lines](append-to-a-moved-name-lost-lines.md)
@@ -696,6 +699,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A task that met a full disk failed its run](task-on-a-full-disk-failed-the-run.md)
 - [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
 - [A third machine without partitions did not judge](third-machine-did-not-judge.md)
+- [The ray tracer wrote past the end of its patches](tracer-writes-past-its-patches.md)
 - [Two machines with other numbers gave a run that succeeded](two-machines-differed-and-succeeded.md)
 - [Two machines that differed in some arrays, or in plain floats, gave a run that succeeded](two-machines-differed-in-plain-floats.md)
 - [Two resets during one large copy rolled the run back](two-resets-roll-a-run-back.md)

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import struct
 from types import SimpleNamespace
+from unittest.mock import ANY
 
 import pytest
 import uvloop
@@ -45,6 +46,7 @@ def test_a_path_that_loses_large_packets_fails_the_probe(tmp_path, carries_bytes
         me = Member("node", "machine", 1, "127.0.0.1", path.sockets[0].getsockname()[1], port)
         peers.node = SimpleNamespace(me=me, handle=lambda event, now: heard.append(event))
         await peers.probe(me)
-        assert heard == [events.PeerReached(me)] * reached
+        assert heard == [events.PeerReached(me, ANY)] * reached
+        assert all(each.round_trip_s > 0 for each in heard)
 
     uvloop.run(main())
