@@ -46,6 +46,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Lending a rank's core](lending-cores.md)
 - [When a gang gives up cores, and when it pauses](pacing-a-gang.md)
 - [On how many nodes a gang runs](sizing-gangs.md)
+- [Ranks yield to strangers together](strangers.md)
 - [A gang's working folder is part of the step](the-folder-is-part-of-the-step.md)
 - [A gang's working folder on a cluster](working-folders-on-a-cluster.md)
 
@@ -70,8 +71,11 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Services wake on common beats](common-beats.md)
 - [The learned kernel near its roofline](learned-kernel-on-avx2.md)
 - [Anchors ahead of the atoms, and a thicker skin](md-anchors.md)
+- [What `md` loses on uneven systems and uneven cores](md-balance.md)
 - [What `md` spends between its steps](md-between-steps.md)
 - [Tuning the tiles: calls, tables and memory](md-calls-and-memory.md)
+- [The critical path of a timestep on 64 machines](md-critical-path.md)
+- [Smaller and fewer exchanges between domains](md-fewer-exchanges.md)
 - [MD follows the density](md-following-density.md)
 - [One kernel for ACE, MTP and NEP](md-learned-potentials.md)
 - [Loads: when an atom's sums are exact](md-loads.md)
@@ -129,9 +133,6 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Where results and kept snapshots stay](lasting-copies.md)
 - [Links that outlive their connections](lasting-links.md)
 - [Links on the cores that are free](links-on-idle-cores.md)
-- [What `md` loses on uneven systems and uneven cores](md-balance.md)
-- [The critical path of a timestep on 64 machines](md-critical-path.md)
-- [Smaller and fewer exchanges between domains](md-fewer-exchanges.md)
 - [How a node keeps copies](node-disk.md)
 - [One measure of a node's health](node-health.md)
 - [After a power cut, a run still waits for a machine that stays off](power-cuts.md)
@@ -139,9 +140,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [One loop restores copies](restoring-copies.md)
 - [A result is sealed on every disk of its step](sealing-results.md)
 - [A node with a slow link](slow-links.md)
-- [Spreading the frames](spreading-the-frames.md)
 - [A copy's states](states-of-a-copy.md)
-- [Ranks yield to strangers together](strangers.md)
 - [Only a witness proves that something never happened](witnesses.md)
 
 ## Sharing a cluster
@@ -211,3 +210,4 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Measuring crystals, defects and surfaces](measuring-materials.md)
 - [Ray tracing across partitions](ray-tracing.md)
 - [Seeing inside a crystal](seeing-inside.md)
+- [Spreading the frames](spreading-the-frames.md)

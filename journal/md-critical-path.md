@@ -80,7 +80,7 @@ Not built either: deciding a ballot one timestep later, which needs a way back a
 
 ## Benching machines that stall
 
-With those changes, packed stripes and [the analysis's](spreading-the-analysis.md), two runs on a second set of machines still took 86 and 92 s. **One machine was 0.9 of the crews' waits on the path, and half of the halos' time.** Its host took 0.3 to 0.4 of its CPU time.
+With those changes, packed stripes and [the analysis's](spreading-the-frames.md), two runs on a second set of machines still took 86 and 92 s. **One machine was 0.9 of the crews' waits on the path, and half of the halos' time.** Its host took 0.3 to 0.4 of its CPU time.
 The leader saw nothing, since a gang's speed counts only waits in the kernel's queue. The measured times of one run were replayed, with the worst machines given the times of others:
 
 | Left out | 0 | 2 | 4 | 8 | 16 |

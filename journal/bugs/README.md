@@ -421,8 +421,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Molecular dynamics
 
-- [A shell overflowed its lists, and the gang died again and again](a-shell-overflowed-its-lists.md)
+- [A benched domain slowed every timestep of a global thermostat](a-benched-domain-slowed-thermostats.md)
 - [A long stretch makes the pressure tensor NaN](a-long-stretch-spoiled-the-virial.md)
+- [A shell overflowed its lists, and the gang died again and again](a-shell-overflowed-its-lists.md)
 - [ACE's plain embedding had another formula near a density of zero](ace-near-zero-density.md)
 - [An ACE potential with a sharp inner cutoff was refused](ace-with-a-sharp-inner-cutoff.md)
 - [An added stage could give another run](added-stage-differs-from-the-start.md)
@@ -576,7 +577,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
-- [A benched domain slowed every timestep of a global thermostat](a-benched-domain-slowed-thermostats.md)
 - [A long task of a gang's analysis stood still for several turns](a-long-task-stood-still-for-several-turns.md)
 - [A lost step waited behind its own analysis](a-lost-step-waited-behind-its-own-analysis.md)
 - [A slow automatic checkpoint superseded a user's later one](a-slow-checkpoint-superseded-a-users.md)
@@ -699,7 +699,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A task that met a full disk failed its run](task-on-a-full-disk-failed-the-run.md)
 - [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
 - [A third machine without partitions did not judge](third-machine-did-not-judge.md)
-- [The ray tracer wrote past the end of its patches](tracer-writes-past-its-patches.md)
 - [Two machines with other numbers gave a run that succeeded](two-machines-differed-and-succeeded.md)
 - [Two machines that differed in some arrays, or in plain floats, gave a run that succeeded](two-machines-differed-in-plain-floats.md)
 - [Two resets during one large copy rolled the run back](two-resets-roll-a-run-back.md)
@@ -1014,3 +1013,4 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Users' functions were tested too little](total-is-tested-along-one-axis.md)
 - [A `total` of tiny numbers, or of no atoms, passed for a sum](total-of-tiny-numbers-is-not-tested.md)
 - [A maximum over a solute passed for a sum](total-takes-maximum-for-a-sum.md)
+- [The ray tracer wrote past the end of its patches](tracer-writes-past-its-patches.md)
