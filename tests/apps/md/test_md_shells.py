@@ -144,7 +144,9 @@ def test_no_shell_is_chosen_that_the_arrays_may_not_hold():
     assert not any(chosen(on_a_network(100), verdicts=3, rows=1 << 20))
 
 
-@pytest.mark.parametrize(("rows", "cutoff"), [(1 << 22, 0), (1 << 15, 0), (1 << 18, 6.0)])
+@pytest.mark.parametrize(
+    ("rows", "cutoff"), [(1 << 22, 0), (1 << 15, 0), (1 << 22, 6.0), (1 << 18, 6.0)]
+)
 def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(
     tmp_path, monkeypatch, rows, cutoff
 ):
@@ -166,7 +168,7 @@ def test_waits_lead_all_domains_to_a_shell_if_the_smallest_can_hold_it(
     monkeypatch.setattr(Depths, "note", slowly)
     monkeypatch.setattr(legs.Legs, "run", noting)
     monkeypatch.setattr(domain, "_rows_for", lambda *given: rows if given[-1] == 1 else 1 << 22)
-    keys = a_bar_of("lj") | {"cutoff": cutoff} if cutoff else a_bar_of("eam")
+    keys = a_bar_of("lj") | {"cutoff": cutoff, "dt": 0.007} if cutoff else a_bar_of("eam")
     run(tmp_path, (3, 2), **keys | {"steps": 3, "timesteps_per_step": 60})
     assert (tmp_path / "depth 1").exists() == (rows == 1 << 22)
     assert np.loadtxt(tmp_path / "notes").any()
