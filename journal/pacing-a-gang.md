@@ -44,8 +44,16 @@ A malleable gang leaves their cores to tasks that outlast a pause, and begins a 
 
 ## Measured
 
-**Behind a round trip of 20 ms,** on 4 × 3 cores, the main job's scene took 9.33 s for five steps beside 1.0 s of analysis a step, and 9.15 s without frames. Before, a lighter analysis cost 9%: 10.87 s against 9.99 for six steps.
-With more analysis than fits, nothing was gained: 18.4 s against 18.5. Each figure is one run.
+**Behind a round trip of 20 ms,** on 4 × 3 cores, the main job's clouds ran for six steps of 100 timesteps, with 1.5 million pixels a core. The middle two were the scene. These are seconds after the first step, three times in turn:
+
+| | Without these rules | With them | Without frames, once |
+|---|---|---|---|
+| Until the last step is simulated | 11.9, 11.8, 12.1 | 9.5, 9.5, 9.7 | 9.0 |
+| Until its result | 13.0, 13.1, 13.3 | 12.0, 12.4, 12.0 | 9.2 |
+| The longest gap between results | 3.0, 3.0, 3.0 | **4.3, 4.6, 4.5** | 2.0 |
+
+So the analysis costs the simulation 6% in place of 32%. Part of that work has only moved behind the last step, and the scene's results wait longer.
+With far more analysis than fits, one earlier pair of runs showed no gain: 18.4 s against 18.5.
 
 **The main job on 2 × 16 cores,** with `--phase-steps 2`, ran three times in turn with and without these rules. The host was overloaded for the first two pairs (121 against 147 steps an hour, and 301 against 336), so only one pair counts:
 
