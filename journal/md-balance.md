@@ -54,7 +54,18 @@ It was not timed on real machines. There, slower domains were only 2.5 s of [the
 - **Moves with their three axes in registers:** 8.6 ns an atom to 7.1, and with a thermostat 11.5 to 11.0. That is under 1% of a timestep.
 - **Keeping a tile's pages at a new cut.** Giving them back takes only 0.1 ms.
 
+## Old and new
+
+Seconds for six steps at `--step-s 0.5`, on 2 × 16 quiet cores, three times in turn, with equal results. The new version has all other changes of that time too.
+
+| | `film` | `front` | Drops | `particle` |
+|---|---|---|---|---|
+| Before | 4.15, 3.79, 3.79 | 5.96, 5.65, 5.05 | 3.77, 3.55, 3.68 | 4.85, 3.97, 3.87 |
+| Now | 3.75, 3.38, 3.29 | 6.55, 4.68, 5.27 | 3.81, 3.46, 3.78 | 3.95, 3.83, 3.94 |
+
+**Only `film` is clearly faster, by 12%.** The others lie within the noise, so the gain of the pause on 2 × 8 has not shown on 2 × 16, and the goal is missed.
+
 ## What stands in the way
 
-On 2 × 16 virtual cores, the kernels take half of a timestep, or a third under LJ, and twice as long as on 2 × 8. Ranks still wait for 0.3 to 0.45 of the time.
+On 2 × 16 virtual cores, the kernels take half of a timestep, or a third under LJ, and twice as long as on 2 × 8. Ranks still wait for 0.26 to 0.40 of the time.
 By the first table, no part of the rest is over a fifth. Removing one needs another design: a renewal without its six meetings, sums that overlap the next forces, or services that take no rank's core.
