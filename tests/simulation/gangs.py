@@ -30,6 +30,7 @@ class GangProgram(Program):
     waits: float = 0.0  # The share of each turn for which the ranks wait for each other.
     wait_s: float = 0.002  # The length of one such wait.
     lingering: float = 0.1  # How often a node's ranks do not leave a step in time.
+    has_solver: bool = False  # Another process does its ranks' work.
     # The further seconds of a step on so many nodes.
     exchanges_s: Callable[[int], float] = lambda nodes: 0.0
     estimates: dict = field(default_factory=dict)  # For its spec.
@@ -272,7 +273,7 @@ class GangPool(Pool):
             blobs[STATE + "image"] = image = pickle.loads(pickle.dumps(blobs["state"]))
             image.nbytes = program.state_bytes
         cpu_s = program.cost_s(Side.SIMULATION, turn.step, rank) / self._agent.host.clock
-        return RankReport({rank: blobs}, digest, cpu_s=cpu_s)
+        return RankReport({rank: blobs}, digest, cpu_s=cpu_s * (not program.has_solver))
 
     def _turned(self, launcher, reports):
         if effect := launcher.effect:
@@ -284,6 +285,10 @@ class GangPool(Pool):
             usage = work.Usage(
                 wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)
             )
+            share = self._program.exchanges_s(len(launcher.launch.hosts)) / (turn_s or 1)
+            for each in reports:  # They poll meanwhile.
+                each.waited_s = min(share, 1) * wall_s / len(reports)
+                each.cpu_s += each.waited_s
             if 0 in launcher.states and not launcher.is_abandoned:
                 self._program.turns.append(effect.message)
             waits_s = self._program.waits * wall_s

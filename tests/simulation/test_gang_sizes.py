@@ -58,6 +58,15 @@ def test_a_gang_keeps_no_node_that_slows_it_down():
     assert len(world.audit.records[RUN].plan.owners) == 1
 
 
+def test_ranks_that_leave_their_work_to_a_solver_keep_their_nodes():
+    world = World(0, [1] * 4)
+    program = GangProgram(4, 16, lambda side, *_: 0.01 if side else 1.0, has_solver=True)
+    world.submit(RUN, program)
+    world.clock.run_for(30)
+    assert {*sizes_of(program)} == {4}
+    assert world.audit.records[RUN].published == 15
+
+
 @pytest.mark.parametrize(
     ("core_s", "trip_s", "ranks", "nodes"),
     [

@@ -201,6 +201,7 @@ class Work(Struct, frozen=True, array_like=True):
     width: int = 0  # The sum of its graphs' widths.
     has_state: bool = True  # Or else a gang that goes on from this step must replay it.
     turn_s: float = 0.0  # For how long a gang's ranks were in the step.
+    engaged_core_s: float = 0.0  # In which they had cores, and were not seen to wait for ranks.
 
 
 class Progress(Message, frozen=True):

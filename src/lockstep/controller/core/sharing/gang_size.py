@@ -98,7 +98,12 @@ class GangSize:
         (expected, since), self._last = self._last, ((stint, record.saved + 1), at)
         turn_s, cores = max(work.turn_s for work in works), sum(map(cores_of, layout.nodes))
         self._nbytes = sum(sum(work.nbytes) for work in works)
-        costs_s = [cost_s for work in works for cost_s in work.costs_s]
+        # A user's rank may leave its work to another process, whose CPU time is not counted.
+        costs_s = [
+            max(cost_s, 0.0 if record.spec.exchanges else work.engaged_core_s / len(work.costs_s))
+            for work in works
+            for cost_s in work.costs_s
+        ]
         # Fixed ranks cannot even out their work, so the costliest sets the pace.
         simulation_s = sum(costs_s) if record.spec.ranks_max else max(costs_s) * len(costs_s)
         step = _Pace(1, max(cores, 1), at - since, 0.0, simulation_s, self._analysis_s)

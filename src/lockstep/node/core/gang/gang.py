@@ -148,6 +148,8 @@ class Gang:
         if item.turn.is_probed:
             self._vote(stint, reply.reports)
         if order.is_new:
+            waits_s = max(reply.waits_s, sum(e.waited_s for e in reply.reports) + reply.lent_s)
+            self._simulation.stages[stint.step].engaged_core_s = reply.usage.cost_s - waits_s
             self._keep(stint, order, reply.reports, now)
 
     def on_lost(self, item: GangTurn, error: str, tries: int) -> None:

@@ -27,7 +27,7 @@ class Stage:
         self.computing = len(partitions)
         self.storing = len(partitions)
         self.computed_at = 0.0
-        self.has_state, self.turn_s = True, 0.0  # Of a gang's.
+        self.has_state, self.turn_s, self.engaged_core_s = True, 0.0, 0.0  # Of a gang's.
         self._width = 0
 
     def add(self, partition: int, graph: Packed, costs: dict[str, float]) -> None:
@@ -56,6 +56,7 @@ class Stage:
             self._width,
             self.has_state,
             self.turn_s,
+            self.engaged_core_s,
         )
 
 
