@@ -103,3 +103,44 @@ A benched domain hands its vote to one other, and gets the outcome from it. In t
 
 On a third set of machines, one run with benching took **67 s, and one without 77**. Four to nine were benched.
 Policies were also scored on the stalls of four earlier runs, by the model above: a step took 9.5 s without benching, 7.6 s if a change had to repay two cuts, and 7.5 s for one. A longer memory, or a norm of all shares in place of the worst, changed less than a hundredth.
+
+## After
+
+On a fifth set of machines, be218629 and 7286d85f took turns. All six runs had the same results and frames as every earlier one, and no recovery.
+
+| | Seconds after the first step | Steps an hour | Work, s | The longest gap, s |
+|---|---|---|---|---|
+| Before | 156, 129, 123 | 162, 196, 205 | 34 | 35, 23, 27 |
+| After | **75, 61, 74** | 338, 413, 341 | 24 | 13, 10, not kept |
+
+The pairs gain 2.09, 2.11 and 1.66 times, and the medians 1.74, so **twice the speed is not shown.** The limit has shrunk too, since the frames are cheaper. A bare exchange took 15 to 18 ms there, or 21 to 25 s in all.
+So the job takes **2.5 to 3.1 times its limit, and misses the goal of 2.** Before, it took 3.6 to 4.6 times on these machines.
+
+| Seconds from a step's beginning, in the run of 61 s: half, 90%, last | calm | scene | condensing | drops |
+|---|---|---|---|---|
+| The simulation's work alone | 1.3, 1.5, 1.9 | 1.3, 1.5, 1.7 | 2.7, 3.1, 3.6 | 5.1, 5.9, 7.1 |
+| The simulation | 9.5, 9.6, 9.7 | 7.1, 7.2, 7.2 | 6.7, 6.7, 6.8 | 10.1, 10.1, 10.1 |
+| The analysis's work alone | 0.6, 0.8, 1.4 | 1.5, 1.9, 2.2 | 0.7, 1.0, 1.6 | 0.6, 0.9, 1.4 |
+| The analysis | 11.5, 11.5, 11.6 | 10.7, 10.7, 10.8 | 10.7, 10.7, 10.8 | 12.7, 12.8, 12.8 |
+| The result, at the client | 12.5 | 11.7 | 11.4 | 13.5 |
+
+The cores computed for 0.31 of the time, sent for 0.004, were on disk for 0.001, waited for ranks for 0.58, and were idle for 0.05. The analysis's busiest node has 1.4 to 2.2 times the mean, and its longest task takes about 1 s. A result takes 3.6 s after its step, and the slowest 6.2.
+
+`lab.toml`, with 15 million atoms under EAM, ran on the fourth set through a dead machine and a rack that was cut off for 20 s. Its 24 results had the digests of 0.10.0's. Calm steps took 5 s. The rack still cost three recoveries.
+
+### What stands in the way
+
+This is the critical path of the run of 67 s, with benching.
+
+| | Seconds | What would help |
+|---|---|---|
+| Halos on their way | 21.4 | A quicker network. That is 15 ms a round, or what a bare exchange takes. It cannot overlap the forces, since nearly all of a domain's terms lie at its border. |
+| The mean machine's forces | 13.9 | |
+| Waits within a crew, and slower machines | 14.6 | Hosts that do not take CPUs away. Which machines stall changes within two steps, and a new bench costs 0.6 s. |
+| Between steps | 5.9 | Each of its 30 or so meetings waits for the worst machine, benched or not. Most steps here also deal all atoms anew, since their stage or box has changed. |
+| Votes, renewals and moves | 8.7 | The three changes that were not built, above. |
+| The last result | 2.4 | |
+
+Halos and forces alone are 1.5 times the limit, since the limit lets them overlap. About 5 s of the rest lie in each step's first seconds, in which a round takes 45 to 60 ms in place of 33. There the node's agent [takes turns on the ranks' cores](pacing-a-gang.md).
+
+**Leads.** Benching gives the other domains up to a third more atoms, and does not ask whether their memory holds them. A few benched domains stay so after their stalls, while their return would gain under 3%.
