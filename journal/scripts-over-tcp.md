@@ -40,3 +40,7 @@ Whether the job of 518 ranks now advances was not measured.
 - LAMMPS asks all ranks in each timestep whether to list the neighbours again. By count, that is 11 hops among 518 ranks, beside 6 for the halos. A tree over hosts would need 4, and could not change a maximum. It was not built.
 - MEAM's kernel adds a second such question, whether any rank has [a pair that it would screen otherwise](bugs/meam-under-a-thin-skin.md). Asking once a step, and computing the step again after a yes, would spare it. That was not built either.
 - `balance ... rcb` took 1.9 s among 18 ranks at 10 ms, or some 370 hops, nearly all in LAMMPS's own search for medians.
+
+## On 64 machines
+
+With both changes, the main job as a script with 448 ranks made four steps of 20 timesteps in 78 s, in one run that was then ended. So it now advances, but a timestep takes **0.5 to 1.2 s,** where `md` needs 0.035. Plain LAMMPS was not timed there.
