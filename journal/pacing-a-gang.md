@@ -77,3 +77,10 @@ That gang mostly waits. One that waits less still runs long tasks in a pause tha
   On 64 machines, rounds take 45 to 60 ms in place of 32 to 35 for the first seconds of a step, probably for that reason. A gang that mostly waits could leave the services one core, which costs 3% of its forces on 32 cores and 17% on 7. Not built.
 - A user's analysis still gets no waits of a gang that is not malleable.
 - A gang's turn that is frozen for another run still costs a recovery.
+
+## The main job on 2 × 16 cores, with all speed-ups
+
+be218629 and d92e225a took turns on a machine that ran nothing else. [The figures](../docs/reference/performance.md#the-main-job) include the cheaper frames. For 0.10.0 they were 339, 383 and 378 steps an hour, on another day.
+`auto` made 1.24 times `static:13` and 1.65 times `static:14`, in one run each.
+
+**Open.** A tester read that `Division.width` leaves cores to a user's long tasks even in a turn whose cores cannot move, such as the last. They then never join it. That was not reproduced. The likely mend is to ask for `_following` there.
