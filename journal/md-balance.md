@@ -69,3 +69,15 @@ Seconds for six steps at `--step-s 0.5`, on 2 × 16 quiet cores, three times in 
 
 On 2 × 16 virtual cores, the kernels take half of a timestep, or a third under LJ, and twice as long as on 2 × 8. Ranks still wait for 0.26 to 0.40 of the time.
 By the first table, no part of the rest is over a fifth. Removing one needs another design: a renewal without its six meetings, sums that overlap the next forces, or services that take no rank's core.
+
+## Against the ideal peer
+
+be218629 and 64dad7d3 took turns on 2 × 16 cores, in five steps of about 0.7 s, against tuned LAMMPS. The host grew quieter meanwhile, which favours the second.
+
+| | Before | After |
+|---|---|---|
+| `front` | 2.02, 1.93, 2.31 | 1.80, 2.50, 2.40 |
+| `film` | 2.10, 2.01, 2.35 | 2.22, 2.58, 2.50 |
+| `frames` | 0.85, 0.86, 0.87 | 0.92, 0.90, 0.92 |
+
+Only `frames` lies beyond the noise. Its peer has the run's own analysis, so cheaper frames hardly show there.

@@ -90,3 +90,5 @@ The second was fitted to this race. Other networks will differ, so a run compare
 Two limits keep one stall from fixing a wrong choice: a shallower depth is never thought worse than the model says, nor a deeper one better.
 
 A shell is an option, so it must never be what fills an array. It is allowed only while there is room for all the pairs that it could come to have: see [the bug](bugs/a-shell-overflowed-its-lists.md).
+
+With the run's own choice, EAM on three nodes of one core and 2,800 atoms, at 10 ms, took 8.4, 8.8 and 9.0 ms a timestep. Without packing and shells it took 13.0, 12.9 and 14.0, in turn on a shared machine. The first had some later commits too.

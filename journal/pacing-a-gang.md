@@ -83,4 +83,4 @@ That gang mostly waits. One that waits less still runs long tasks in a pause tha
 be218629 and d92e225a took turns on a machine that ran nothing else. [The figures](../docs/reference/performance.md#the-main-job) include the cheaper frames. For 0.10.0 they were 339, 383 and 378 steps an hour, on another day.
 `auto` made 1.24 times `static:13` and 1.65 times `static:14`, in one run each.
 
-**Open.** A tester read that `Division.width` leaves cores to a user's long tasks even in a turn whose cores cannot move, such as the last. They then never join it. That was not reproduced. The likely mend is to ask for `_following` there.
+**Open.** An independent test of sharing noted, by reading, that `Division.width` leaves cores to a user's long tasks even in a turn whose cores cannot move, such as the last. They then never join it. That was not reproduced. The likely mend is to ask for `_following` there.
